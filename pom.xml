@@ -333,7 +333,7 @@
       <dependency>
         <groupId>dev.hardwood</groupId>
         <artifactId>hardwood-core</artifactId>
-        <version>1.1.0.Final</version>
+        <version>1.0.1.Final</version>
       </dependency>
       <dependency>
         <groupId>org.xerial.snappy</groupId>

@@ -4,12 +4,20 @@
 
 **How it showed.** 40,000 rows of 12 KB failed in 512 MiB, even with that column ignored.
 
-**Cause.** Hardwood sizes a batch by rows, and counts 16 bytes for a binary value.
+**Cause.** All columns were read. Hardwood sizes a batch by rows, counts 16 bytes for a binary value, and fills a batch across row groups.
 
-**Fix.** Hardwood 1.1.0, with batches of 256 rows. The upgrade alone still failed. With both, the library read one row group of those rows with at most 157 MiB live.
+**Fix.** Ignored columns are not read, and a file of over 32 MiB gets a reader for each row group.
 
-**Weighed and dropped.** Leaving out ignored columns does not help an import that wants the geometry. A reader for each row group does not help pyarrow's files, whose groups have a million rows.
+**Tried and dropped.**
 
-**Cost.** The setting is an internal property of the library, so a test pins its effect. Reading 2 million rows of 8 narrow columns took 8.9 s of processor time instead of 5.0 s, in one run each on a busy machine: 2 µs a row. Rows of over 100 KB may still need a larger heap.
+| Option | Result with one row group of 480 MB |
+| --- | --- |
+| Readers for stretches of a group, with `skip` and `head` | The first stretch is read, and one near the end fails in 400 MiB |
+| Hardwood 1.1.0 | Still out of memory in 512 MiB |
+| 1.1.0 with its internal property for the batch size at 256 | 157 MiB live, and 2 µs more for each narrow row in one run. But that release refuses both files of fastparquet's that were tried, over 8 bytes left after a page's values. The project's tests passed, since all their fixtures are pyarrow's |
 
-**Test.** `ParquetTest.aRowGroupMayBeLargerThanTheHeap`.
+**What is left.** One row group of a wanted column that is larger than the heap. Take 1.1's property once the library reads fastparquet's files again.
+
+**Cost.** The library reads ahead within a row group only.
+
+**Test.** `ParquetTest.aFileOrAnIgnoredColumnMayBeLargerThanTheHeap`. `soMayARowGroup` is expected to fail.

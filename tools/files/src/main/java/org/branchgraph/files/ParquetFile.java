@@ -1,5 +1,9 @@
 package org.branchgraph.files;
 
+import dev.hardwood.schema.ColumnProjection;
+import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static org.branchgraph.files.BadValue.quote;
 
@@ -45,20 +49,17 @@ final class ParquetFile implements Table {
   /** The library announces itself on standard error. A logger keeps its level only while held. */
   private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
 
-  /**
-   * The library fills batches of 100,000 rows, as if each text or geometry had 16 bytes, and only a
-   * property changes that for a reader of rows.
-   */
-  private static final int ROWS_PER_BATCH = 256;
+  /** The library puts up to 524,288 rows in a batch, as if each text or geometry had 16 bytes. */
+  private static final long BYTES_PER_READER_MAX = 32 << 20;
 
   static {
-    System.setProperty("hardwood.internal.batchSize", String.valueOf(ROWS_PER_BATCH));
     LIBRARY_LOG.setLevel(java.util.logging.Level.WARNING);
   }
 
   private final InputFile file;
   private List<Column> columns = List.of();
   private @Nullable WriterTypes writerTypes;
+  private Set<String> unread = Set.of();
 
   /** An index of evenly spaced integers, which pandas keeps in no column. It may hold the ids. */
   private Map<?, ?> range = Map.of();
@@ -95,10 +96,19 @@ final class ParquetFile implements Table {
     return columns;
   }
 
-  /** The library fails on an empty row group that has a list. It picks groups by their middles. */
-  private static List<RowReaderBuilder> stretches(ParquetFileReader parquet) {
-    if (groups(parquet).stream().allMatch(group -> group.numRows() > 0)) {
-      return List.of(parquet.buildRowReader());
+  /**
+   * A large file gets a reader for each row group. So does one with an empty group, on which the
+   * library fails if there is a list. It picks groups by their middles.
+   */
+  private List<RowReaderBuilder> stretches(ParquetFileReader parquet) {
+    long size =
+        groups(parquet).stream()
+            .flatMap(group -> group.columns().stream())
+            .mapToLong(each -> each.metaData().totalUncompressedSize())
+            .sum();
+    if (size < BYTES_PER_READER_MAX
+        && groups(parquet).stream().allMatch(group -> group.numRows() > 0)) {
+      return List.of(reader(parquet));
     }
     List<RowReaderBuilder> stretches = new ArrayList<>();
     for (RowGroup group : groups(parquet)) {
@@ -107,10 +117,34 @@ final class ParquetFile implements Table {
             group.columns().stream().mapToLong(each -> each.metaData().totalCompressedSize()).sum();
         long middle = group.columns().getFirst().chunkStartOffset() + bytes / 2;
         stretches.add(
-            parquet.buildRowReader().filter(RowGroupPredicate.byteRange(middle, middle + 1)));
+            reader(parquet).filter(RowGroupPredicate.byteRange(middle, middle + 1)));
       }
     }
     return stretches;
+  }
+
+  private RowReaderBuilder reader(ParquetFileReader parquet) {
+    Stream<String> wanted =
+        parquet.getFileSchema().getRootNode().children().stream()
+            .map(SchemaNode::name)
+            .filter(name -> !unread.contains(name));
+    return parquet
+        .buildRowReader()
+        .projection(
+            unread.isEmpty()
+                ? ColumnProjection.all()
+                : ColumnProjection.columns(wanted.toArray(String[]::new)));
+  }
+
+  /** The library takes a name with a dot for a path, and so cannot be asked for that column. */
+  private void leaveIgnoredUnread(GroupNode root, List<String> titles, Header header) {
+    Predicate<String> isIgnored =
+        name -> titles.contains(name) && header.columns().get(titles.indexOf(name)).isIgnored();
+    List<String> names = root.children().stream().map(SchemaNode::name).toList();
+    if (!names.stream().allMatch(isIgnored)
+        && names.stream().filter(name -> name.contains(".")).allMatch(isIgnored)) {
+      unread = names.stream().filter(isIgnored).collect(Collectors.toSet());
+    }
   }
 
   private static List<RowGroup> groups(ParquetFileReader parquet) {
@@ -162,6 +196,7 @@ final class ParquetFile implements Table {
     nullTyped(root)
         .filter(titles::contains)
         .forEach(title -> header.columns().get(titles.indexOf(title)).nullTyped = true);
+    leaveIgnoredUnread(root, titles, header);
     return header.withPropNames();
   }
 
@@ -208,9 +243,11 @@ final class ParquetFile implements Table {
   /** One that is null still has its fields, so that all rows have the same columns. */
   private Map<String, @Nullable Object> struct(GroupNode schema, @Nullable StructAccessor struct) {
     Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+    int read = 0;
     for (SchemaNode field : schema.children()) {
-      int index = fields.size();
-      Object cell = struct == null || struct.isNull(index) ? null : cell(struct, index, field);
+      boolean isRead = struct != null && !(struct instanceof RowReader && unread.contains(field.name()));
+      int index = isRead ? read++ : -1;
+      Object cell = struct == null || !isRead || struct.isNull(index) ? null : cell(struct, index, field);
       Object value =
           field instanceof GroupNode group && group.isStruct()
               ? struct(group, (StructAccessor) cell)
@@ -219,10 +256,10 @@ final class ParquetFile implements Table {
           cell instanceof PqMap
               || (cell instanceof PqList
                   && ((GroupNode) field).getListElement() instanceof GroupNode);
-      fields.put(field.name(), nested ? new JsonValues.Nested(value) : value);
-      if (fields.size() == index) {
+      if (fields.containsKey(field.name())) {
         throw new BadValue("the column %s comes twice; rename one", quote(field.name()));
       }
+      fields.put(field.name(), nested ? new JsonValues.Nested(value) : value);
     }
     return fields;
   }

@@ -174,11 +174,14 @@ write_decimal("decimal-cockroach", b"3.50", b"cockroachdb")
 write_decimal("decimal-spelled", b"12.25", b"parquet-cpp")
 write_decimal("decimal-binary", b"12", b"parquet-cpp")
 
-pq.write_table(
-    pa.table({"id": ["a"] * 30_000, "geometry": [bytes(12_000)] * 30_000}),
-    "geometries.parquet",
-    compression="zstd",
-    use_dictionary=False,
-    write_batch_size=64,
-    write_statistics=False,
-)
+for name, group_rows in ("geometries", 30_000), ("geometries-in-groups", 500):
+    pq.write_table(
+        pa.table({"geometry": [bytes(12_000)] * 30_000, "id": ["a"] * 30_000}),
+        f"{name}.parquet",
+        row_group_size=group_rows,
+        compression="zstd",
+        use_dictionary=False,
+        write_batch_size=64,
+        write_statistics=False,
+    )
+write("dotted", **{"skip": pa.array([1]), "id": pa.array(["a"]), "flow.max": pa.array([2])})
