@@ -598,4 +598,3 @@ It also made these changes, which nobody else has read yet.
 | Test | Change | Second reader |
 | --- | --- | --- |
 | `SeveralTablesTest` | It demanded that a named table is never refused, which is what let [a renamed one](../bugs/import/correction-under-a-second-name.md) fork a river. It now allows that one question, only where its model finds no link of the table at the rows' reaches and a row that repeats a stored link. The check of the links is unchanged, and the answer excuses none | None yet |
-| `LateFaultsTest.aSecondHeaderThatLooksLikeTheRowsIsARow` | It was marked as a known issue and demanded a refusal. The file is also a valid table of three rows, so no rule can refuse the one and load the other. It now asserts the rows | None yet |

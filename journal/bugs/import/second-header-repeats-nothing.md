@@ -16,4 +16,4 @@
 
 **Test.** `LateFaultsTest.aSecondHeaderThatRepeatsNoTitleIsRefused` and `aRowOfWordsIsNoHeaderIfOtherRowsAreLikeItOrNoneFollows`. `aTableThatASecondHeaderLeavesValidIsLoadedAsWritten` has the limit, which is no fault: that file is a valid table.
 
-**Test.** `LateFaultsTest.aSecondHeaderThatRepeatsNoTitleIsRefused` and `aRowOfWordsIsNoHeaderIfOtherRowsAreLikeItOrNoneFollows`. `aSecondHeaderThatLooksLikeTheRowsIsARow` shows the limit: such a file is also a valid table, and is loaded as written.
+**Test.** `LateFaultsTest.aSecondHeaderThatRepeatsNoTitleIsRefused` and `aRowOfWordsIsNoHeaderIfOtherRowsAreLikeItOrNoneFollows`. `aTableThatASecondHeaderLeavesValidIsLoadedAsWritten` shows the limit: such a file is also a valid table, and is loaded as written.
