@@ -593,6 +593,7 @@ It also made these changes, which nobody else has read yet.
 | `ReadsWithoutCatalogTest.norAStampThatWasPrunedMeanwhile` | The node without the catalog does not lead the shard | As strict. In half of the seeds it did, so nothing was pruned, and it gave the right answer where the test demanded a refusal |
 | `ExtremeShapesTest.aQueryOfManyBranchesDoesNotCrowdItselfOut` | Each branch's query has 15 s. A first try gave that time to all 16 together, which no call's timeout had ever demanded, and they took 17.5 s |
 | `CarrierTest.aNewMirrorIsSpread…` | Each copyset must hold several shards, and one shard may lie between two | Stricter in the first, looser in the second. In seed 2 the balancer began to move a shard while the spreading was half done, which nothing forbids |
+
 ## Import in 0.5.0
 
 | Test | Change | Second reader |

@@ -15,5 +15,3 @@
 **Cost.** A true row such as `sea,unknown` between `r1,Mill` and `r2,Weir` needs `--one-header`.
 
 **Test.** `LateFaultsTest.aSecondHeaderThatRepeatsNoTitleIsRefused` and `aRowOfWordsIsNoHeaderIfOtherRowsAreLikeItOrNoneFollows`. `aTableThatASecondHeaderLeavesValidIsLoadedAsWritten` has the limit, which is no fault: that file is a valid table.
-
-**Test.** `LateFaultsTest.aSecondHeaderThatRepeatsNoTitleIsRefused` and `aRowOfWordsIsNoHeaderIfOtherRowsAreLikeItOrNoneFollows`. `aTableThatASecondHeaderLeavesValidIsLoadedAsWritten` shows the limit: such a file is also a valid table, and is loaded as written.
