@@ -1,9 +1,5 @@
 package org.branchgraph.files;
 
-import dev.hardwood.schema.ColumnProjection;
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static org.branchgraph.files.BadValue.quote;
 
@@ -20,6 +16,7 @@ import dev.hardwood.row.PqList;
 import dev.hardwood.row.PqMap;
 import dev.hardwood.row.PqStruct;
 import dev.hardwood.row.StructAccessor;
+import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.SchemaNode;
 import dev.hardwood.schema.SchemaNode.GroupNode;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
@@ -32,11 +29,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.logging.Logger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -116,8 +116,7 @@ final class ParquetFile implements Table {
         long bytes =
             group.columns().stream().mapToLong(each -> each.metaData().totalCompressedSize()).sum();
         long middle = group.columns().getFirst().chunkStartOffset() + bytes / 2;
-        stretches.add(
-            reader(parquet).filter(RowGroupPredicate.byteRange(middle, middle + 1)));
+        stretches.add(reader(parquet).filter(RowGroupPredicate.byteRange(middle, middle + 1)));
       }
     }
     return stretches;
@@ -245,9 +244,11 @@ final class ParquetFile implements Table {
     Map<String, @Nullable Object> fields = new LinkedHashMap<>();
     int read = 0;
     for (SchemaNode field : schema.children()) {
-      boolean isRead = struct != null && !(struct instanceof RowReader && unread.contains(field.name()));
+      boolean isRead =
+          struct != null && !(struct instanceof RowReader && unread.contains(field.name()));
       int index = isRead ? read++ : -1;
-      Object cell = struct == null || !isRead || struct.isNull(index) ? null : cell(struct, index, field);
+      Object cell =
+          struct == null || !isRead || struct.isNull(index) ? null : cell(struct, index, field);
       Object value =
           field instanceof GroupNode group && group.isStruct()
               ? struct(group, (StructAccessor) cell)
