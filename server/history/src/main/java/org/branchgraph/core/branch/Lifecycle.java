@@ -183,9 +183,10 @@ public record Lifecycle(Catalog catalog, Clock clock, Router router) {
     }
   }
 
+  /** A mirror may be the only copy of lost commits. Its partner deletes it by pruning. */
   public static void requireMayDelete(Caller caller, Branch branch) {
     caller.requireWriterOf(branch);
-    if (!branch.getOwner().isEmpty()) {
+    if (branch.getMirror() || !branch.getOwner().isEmpty()) {
       caller.requireOwnerOf(branch);
     }
   }

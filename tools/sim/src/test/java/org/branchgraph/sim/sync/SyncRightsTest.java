@@ -8,6 +8,9 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.branchgraph.api.AlterBranchRequest;
+import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.DeleteBranchesRequest;
 import org.branchgraph.api.ForgetPartnerRequest;
 import org.branchgraph.api.Holdings;
 import org.branchgraph.api.Origin;
@@ -41,6 +44,38 @@ class SyncRightsTest {
   private static SimClient lab(Pair pair) {
     return SimUser.create(pair.target.client, "lab", TokenRole.PARTNER)
         .via(pair.target.cluster.nodes());
+  }
+
+  @Test
+  void noWriterDeletesAMirrorOrGivesItATimeToLive() {
+    Pair.play(
+        1,
+        pair -> {
+          syncAs(pair, lab(pair), "main");
+          SimClient bob =
+              SimUser.create(pair.target.client, "bob", TokenRole.WRITER)
+                  .via(pair.target.cluster.nodes());
+          var mortal = AlterBranchRequest.newBuilder().setName("lab/main").setTtlMillis(1).build();
+          var all = DeleteBranchesRequest.newBuilder().addNames("lab/main");
+          List<Runnable> ways =
+              List.of(
+                  () -> bob.deleteBranch("lab/main"),
+                  () -> bob.call(BranchesGrpc.getAlterBranchMethod(), mortal),
+                  () -> bob.call(BranchesGrpc.getDeleteBranchesMethod(), all.build()));
+
+          assertThat(ways).map(ClientError::codeOf).containsOnly(DENIED);
+          assertThat(
+                  bob.call(BranchesGrpc.getDeleteBranchesMethod(), all.setSkipRefused(true).build())
+                      .getRefusedMap())
+              .containsOnlyKeys("lab/main");
+          pair.target.client.protect("lab/main", "bob", "admin");
+          assertThat(ClientError.codeOf(ways.getFirst()))
+              .as("as one of its writers")
+              .isEqualTo(DENIED);
+          assertThat(pair.target.branchNames()).contains("lab/main");
+          pair.target.client.deleteBranch("lab/main");
+          assertThat(pair.target.branchNames()).doesNotContain("lab/main");
+        });
   }
 
   @Test
