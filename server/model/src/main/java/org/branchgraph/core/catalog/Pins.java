@@ -86,6 +86,11 @@ public final class Pins {
     update.put(LINGERING, prefix(pin.getBranch(), pin.getStamp()) + now, pin);
   }
 
+  /** When the tag was deleted that lingers under this key. */
+  public static long lingersSince(String key) {
+    return Long.parseLong(key.substring(key.lastIndexOf('/') + 1));
+  }
+
   public static boolean linger(CatalogView catalog, int branch, long stamp) {
     return !catalog.rows(LINGERING, prefix(branch, stamp)).isEmpty();
   }

@@ -106,16 +106,21 @@ public final class Horizons {
     }
   }
 
-  /** Lets go of the deleted tags at which the later poll has shown no transaction to be open. */
+  /**
+   * Lets go of the deleted tags at which the later poll has shown no transaction to be open. A
+   * silent node may have one until no transaction from before the deletion can have lasted.
+   */
   private void release(Map<String, Pin> lingering, Fences.Poll poll) {
     Map<String, Pin> unread =
-        Maps.filterValues(lingering, pin -> pin.getStamp() < poll.oldestSnapshot());
-    if (poll.unheardSince() == Long.MAX_VALUE) {
-      for (List<String> keys : Iterables.partition(unread.keySet(), RELEASES_PER_UPDATE)) {
-        catalog.change(
-            lane.deadline(UPDATE_MILLIS),
-            update -> keys.forEach(key -> update.remove(Pins.LINGERING, key)));
-      }
+        Maps.filterEntries(
+            lingering,
+            row ->
+                row.getValue().getStamp() < poll.oldestSnapshot()
+                    && Pins.lingersSince(row.getKey()) < poll.unheardSince());
+    for (List<String> keys : Iterables.partition(unread.keySet(), RELEASES_PER_UPDATE)) {
+      catalog.change(
+          lane.deadline(UPDATE_MILLIS),
+          update -> keys.forEach(key -> update.remove(Pins.LINGERING, key)));
     }
   }
 
