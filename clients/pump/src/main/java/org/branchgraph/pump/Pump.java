@@ -106,6 +106,7 @@ public final class Pump {
             ? new Dealer(workers, to(partner), chunkSize, meter)
             : dealer(() -> directions, to(partner), (request, carried) -> {}, chunkSize, meter);
     List<String> unpublished = List.of();
+    List<Long> begun = new ArrayList<>();
     for (int plans = 0; plans < PLANS_MAX; plans++) {
       // What an interrupted sync left ready to publish need not travel again.
       partner.settle(List.of());
@@ -115,9 +116,13 @@ public final class Pump {
                   .addAllBranches(branches)
                   .setHoldings(partner.holdings())
                   .setSkipsUnfit(true));
+      begun.add(plan.getBegunAt());
       unpublished = deliver(plan, partner, dealer);
       if (unpublished.isEmpty()) {
-        source.call(SyncSourceGrpc.getReleaseMethod(), partner.holdings());
+        Holdings.Builder held = partner.holdings().toBuilder();
+        for (long each : begun) {
+          source.call(SyncSourceGrpc.getReleaseMethod(), held.setFinishedPlan(each).build());
+        }
         if (plan.getUnfitCount() > 0) {
           throw new IllegalStateException(
               "all else is synced, but " + String.join("; ", plan.getUnfitList()));

@@ -6,7 +6,10 @@ import java.util.HexFormat;
 import java.util.List;
 import org.branchgraph.core.runtime.Stamps;
 
-/** Until an export or a backup has finished, its pins are its own: their keys end in its time. */
+/**
+ * Until a sync, an export or a backup has finished, its pins are its own: their keys end in its
+ * time.
+ */
 public final class PlanPins {
   public static final char MARK = '_';
 
@@ -42,7 +45,7 @@ public final class PlanPins {
   /** The unfinished plans with this snapshot whose last read on record is a while ago. */
   public static List<Long> dueForRenewal(CatalogView catalog, Pin read, long now) {
     return catalog.rows(CatalogTable.PINS, read.getBranch() + Pins.SYNC).entrySet().stream()
-        .filter(row -> row.getValue().equals(read))
+        .filter(row -> row.getValue().getStamp() == read.getStamp())
         .map(row -> begunAt(row.getKey()))
         .filter(plan -> plan != 0 && now - activeAt(catalog, plan) > RENEWAL_PERIOD)
         .toList();

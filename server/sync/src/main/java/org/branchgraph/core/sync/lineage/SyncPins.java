@@ -55,7 +55,9 @@ public final class SyncPins {
   /** Nothing says which exports were applied, or by how many partners. */
   private static final int EXPORTS_KEPT = 4;
 
-  /** A younger pin may belong to a run that the partner has not heard of yet. */
+  /**
+   * A sync that has not read for so long has ended. A younger stamp may be of a run yet to begin.
+   */
   private static final long GRACE = 3600 * Stamps.SECOND;
 
   /** So that a command that fails again and again cannot fill the catalog. */
@@ -160,7 +162,7 @@ public final class SyncPins {
       claimOwnerless(branch);
     }
     String end = !isForFiles() ? BASE : run.getOfBackup() ? BACKUP : EXPORT;
-    String plan = isForFiles() ? PlanPins.MARK + HexFormat.of().toHexDigits(begunAt) : "";
+    String plan = PlanPins.MARK + HexFormat.of().toHexDigits(begunAt);
     for (long stop : run.getStopsList()) {
       put(branch, stop == Runs.stamp(run) ? end : STOP, stop, plan);
     }
@@ -222,7 +224,8 @@ public final class SyncPins {
     Ages ages = Ages.at(update.unguarded(), now);
     long recent = ages.ago(GRACE);
     Map<String, Pin> pins = afterFinishing(holdings.getFinishedPlan());
-    Set<Long> running = plansActiveAfter(ages.ago(PlanPins.LIFETIME), pins.keySet());
+    Set<Long> running =
+        plansActiveAfter(isForFiles() ? ages.ago(PlanPins.LIFETIME) : recent, pins.keySet());
     PlanPins.forgetReadsUpTo(update, ages.ago(PlanPins.LIFETIME));
     int released = 0;
     for (Map.Entry<String, Pin> entry : newestFirst(pins)) {
@@ -247,16 +250,21 @@ public final class SyncPins {
     return released;
   }
 
-  /** Makes the plan's pins those of all files. Returns all of this partner's. */
+  /** Makes the plan's pins those of the partner, and returns all of these. */
   private Map<String, Pin> afterFinishing(long plan) {
     Map<String, Pin> pins = new TreeMap<>();
     for (Map.Entry<String, Pin> entry : mine(CatalogTable.PINS).entrySet()) {
       String key = entry.getKey();
-      if (plan != 0 && PlanPins.begunAt(key) == plan) {
+      if (plan != 0 && PlanPins.begunAt(key) == plan && mayRelease(entry.getValue())) {
         key = key.substring(0, key.lastIndexOf(PlanPins.MARK));
-        update.movePin(entry.getKey(), key);
+        if (pins.containsKey(key)) {
+          // It sorts first, and may be another user's.
+          update.remove(CatalogTable.PINS, entry.getKey());
+        } else {
+          update.movePin(entry.getKey(), key);
+        }
       }
-      pins.put(key, entry.getValue());
+      pins.putIfAbsent(key, entry.getValue());
     }
     return pins;
   }

@@ -420,7 +420,7 @@ public final class SyncSource {
     return snapshots.reading(read, deadline, catalog -> cut(catalog, pieces, records, deadline));
   }
 
-  /** A backup or export may take days. */
+  /** A sync, backup or export may take days. */
   private void renewPlans(Run run, Deadline deadline) {
     List<Long> due =
         PlanPins.dueForRenewal(
