@@ -1,6 +1,5 @@
 package org.branchgraph.core.commits;
 
-import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -30,8 +29,13 @@ record CommitChanges(
     HeapBudget heap,
     Branch branch,
     Deadline deadline) {
+  private static final int COMMITS_AT_FIRST = 4;
   private static final int COMMITS_AT_ONCE = 16;
   private static final int COMMIT_BYTES_MAX = 512 << 10;
+
+  /** Stored records take more than the changes that they make. */
+  private static final int READ_BYTES_MAX = 2 * COMMIT_BYTES_MAX;
+
   private static final int PAGE_BYTES = 2 << 20;
   private static final long PAGE_MILLIS = 500;
 
@@ -51,29 +55,37 @@ record CommitChanges(
     Deadline enough = deadline.halfWithin(PAGE_MILLIS);
     List<CommitInfo> page = new ArrayList<>();
     long bytes = 0;
-    for (List<Integer> some :
-        Lists.partition(IntStream.range(0, commits.size()).boxed().toList(), COMMITS_AT_ONCE)) {
-      for (CommitInfo commit :
+    int atOnce = COMMITS_AT_FIRST;
+    do {
+      List<Integer> some =
+          IntStream.range(page.size(), commits.size()).limit(atOnce).boxed().toList();
+      List<CommitInfo> compared =
           Parallel.map(
               router.lane(),
               some,
-              COMMITS_AT_ONCE,
-              i -> withChanges(catalog, commits.get(i), indexed.get(i)))) {
+              atOnce,
+              i -> withChanges(catalog, commits.get(i), indexed.get(i)));
+      for (CommitInfo commit : compared) {
         page.add(commit);
         bytes += commit.getSerializedSize();
         if (bytes > PAGE_BYTES) {
           return page;
         }
       }
-      if (enough.passed()) {
-        break;
-      }
-    }
+      // A record must be fetched to learn that it is too large, and such commits come in series.
+      boolean metLarge =
+          some.stream().anyMatch(i -> mayBeSmall(indexed.get(i)) && !page.get(i).hasChanges());
+      atOnce = metLarge ? 1 : Math.min(2 * atOnce, COMMITS_AT_ONCE);
+    } while (page.size() < commits.size() && !enough.passed());
     return page;
   }
 
+  private static boolean mayBeSmall(IndexedCommit indexed) {
+    return !indexed.getMoreKeys() && indexed.getSerializedSize() <= COMMIT_BYTES_MAX;
+  }
+
   private CommitInfo withChanges(CatalogView catalog, CommitInfo commit, IndexedCommit indexed) {
-    if (indexed.getMoreKeys() || indexed.getSerializedSize() > COMMIT_BYTES_MAX) {
+    if (!mayBeSmall(indexed)) {
       return commit;
     }
     try (Account account = heap.open()) {
@@ -83,9 +95,9 @@ record CommitChanges(
                   reader,
                   Snapshots.view(catalog, branch, commit.getStampBefore()),
                   Snapshots.view(catalog, branch, commit.getStamp()))
-              .at(indexed.getKeysList(), deadline.chargedTo(account));
-      DiffPage changes = slice.toPage().build();
-      return slice.resume().isEmpty() && changes.getSerializedSize() <= COMMIT_BYTES_MAX
+              .ifSmallAt(indexed.getKeysList(), READ_BYTES_MAX, deadline.chargedTo(account));
+      DiffPage changes = slice == null ? null : slice.toPage().build();
+      return changes != null && changes.getSerializedSize() <= COMMIT_BYTES_MAX
           ? commit.toBuilder().setChanges(changes).build()
           : commit;
     }

@@ -16,6 +16,7 @@ import org.branchgraph.api.EntityState;
 import org.branchgraph.api.LinkChange;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Origins;
+import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Records;
@@ -23,6 +24,7 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.view.SpanReader;
 import org.branchgraph.core.view.View;
@@ -62,6 +64,9 @@ public final class Difference {
   private Consumer<Version> formerLinks = link -> {};
   private boolean metDeletionMark;
 
+  /** How much it may still read. */
+  private long bytesLeft = Long.MAX_VALUE;
+
   public Difference(Router router, ViewReader reader, View from, View to) {
     this(router, reader, from, to, null);
   }
@@ -92,6 +97,24 @@ public final class Difference {
     return of(delta.page(span, limit, deadline), deadline);
   }
 
+  /**
+   * As {@link #at}, but null once it has read over so many bytes, which it then does not decode.
+   */
+  public @Nullable Slice ifSmallAt(List<ByteString> keys, int bytesMax, Deadline deadline) {
+    bytesLeft = bytesMax;
+    try {
+      Slice slice = at(keys, deadline);
+      return slice.resume().isEmpty() ? slice : null;
+    } catch (Failure failure) {
+      if (bytesLeft >= 0) {
+        throw failure;
+      }
+      return null;
+    } finally {
+      bytesLeft = Long.MAX_VALUE;
+    }
+  }
+
   /** Only of the entities with these headers, and of the links with these outgoing keys. */
   public Slice at(List<ByteString> keys, Deadline deadline) {
     Map<String, List<RecordChange>> bodies = new LinkedHashMap<>();
@@ -114,6 +137,7 @@ public final class Difference {
       }
       links.add(RecordChange.between(key, before.next(), after.next()));
       bytes += links.getLast().bytes();
+      count(links.getLast().bytes());
     }
     return slice(
         bodies,
@@ -215,9 +239,23 @@ public final class Difference {
   private SpanReader reader(View view, List<Span> spans, Deadline deadline) {
     Lookups lookups = new Lookups(reader);
     Uncollected reader = uncollected;
-    return reader == null
-        ? lookups.reader(view, spans, deadline)
-        : lookups.reader(spans, some -> reader.read(view, some, 0, false, deadline), deadline);
+    Function<List<Span>, List<Page>> source =
+        reader == null
+            ? lookups.source(view, deadline)
+            : some -> reader.read(view, some, 0, false, deadline);
+    return lookups.reader(spans, source.andThen(this::counted), deadline);
+  }
+
+  private List<Page> counted(List<Page> pages) {
+    pages.forEach(page -> count(page.bytes()));
+    return pages;
+  }
+
+  private void count(long bytes) {
+    bytesLeft -= bytes;
+    if (bytesLeft < 0) {
+      throw Failure.Kind.INVALID_ARGUMENT.because("the difference is larger than was asked for");
+    }
   }
 
   /** A summary is small, but took long to read. */

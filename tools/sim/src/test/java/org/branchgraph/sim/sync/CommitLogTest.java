@@ -17,9 +17,12 @@ import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.LogPage;
 import org.branchgraph.api.LogRequest;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.sim.Nemesis;
 import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
@@ -201,6 +204,41 @@ class CommitLogTest {
             assertThat(commits.diff("main", stamp - 1, stamp))
                 .isEqualTo(commits.diff("main", stamp - 2, stamp));
           }
+        });
+  }
+
+  @Test
+  void aWatchGivesUpOnALargeEntityAtItsFirstPageAndGoesOn() {
+    Site.play(
+        2,
+        site -> {
+          String text = "x".repeat(1_500_000);
+          site.branch("main")
+              .write(tx -> tx.create("gauge", "Gauge", Map.of("a", text, "b", text, "c", text)));
+          long since = set(site, "main", 0);
+          for (int i = 0; i < 18; i++) {
+            int reading = i;
+            site.branch("main").write(tx -> tx.set("gauge", Map.of("q", reading)));
+          }
+          set(site, "main", 1);
+          site.world.sleep(2000);
+          List<CommitInfo> seen = new ArrayList<>();
+          LogRequest watch = Commits.of("main").setSince(since).setFollow(true).build();
+          Promise<Done> watching =
+              site.world.start(() -> follow(site, watch, site.world.millis() + 3000, seen));
+          long most = 0;
+          for (; !watching.isDone(); site.world.sleep(1)) {
+            for (SimNode node : site.cluster.nodes()) {
+              most = Math.max(most, node.gateway().heap().heldBytes());
+            }
+          }
+          assertThat(seen)
+              .hasSize(19)
+              .filteredOn(CommitInfo::hasChanges)
+              .containsExactly(seen.getLast());
+          assertThat(most)
+              .as("the most memory in use")
+              .isLessThanOrEqualTo(5L * Pages.COPIES * 3 * text.length());
         });
   }
 
