@@ -23,7 +23,6 @@ import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.sync.ChunkReceipt;
 import org.branchgraph.sim.SimSpec;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Long jobs draw on the same memory as clients do. */
@@ -55,9 +54,6 @@ class JobMemoryTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "publishing reads the entities that span chunks on no account",
-      failsWith = "the job has ended without memory")
   void publishingWaitsForMemory() {
     Pair.play(
         1,

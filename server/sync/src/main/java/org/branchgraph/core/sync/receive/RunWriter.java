@@ -38,6 +38,7 @@ import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Parallel;
@@ -199,7 +200,15 @@ final class RunWriter {
 
   private void storeHashes(Set<String> cut, long settled, Deadline deadline) {
     List<VersionTrail.HashStep> steps = new ArrayList<>();
-    Parallel.map(router.lane(), List.copyOf(cut), 16, id -> hashSteps(id, settled, deadline))
+    Parallel.map(
+            router.lane(),
+            List.copyOf(cut),
+            16,
+            id -> {
+              try (Account account = reader.layers().heap().open()) {
+                return hashSteps(id, settled, deadline.chargedTo(account));
+              }
+            })
         .forEach(steps::addAll);
     steps.sort(Comparator.comparing(step -> step.last().key(), Spans.ORDER));
     writer.put(hashes(steps), deadline);
