@@ -189,6 +189,7 @@ def merge(
         raise _values.refusal("prefer", prefer, "'source' or 'target'")
     request.prefer = _SIDES[prefer]
     request.request_id = secrets.randbits(64)
+    request.takes_refusal = True
     reply = _see_through(nodes, request)
     conflicts = [
         {field.name: getattr(conflict, field.name) for field in conflict.DESCRIPTOR.fields}
@@ -214,6 +215,8 @@ def _see_through(nodes: Nodes, request: merge_pb2.MergeRequest) -> merge_pb2.Mer
     except (Unavailable, Denied) as error:  # A revoked token is not told how its merge ended.
         message = f"the merge may have finished, or may still; run it again. Cause: {error}"
         raise OutcomeUnknown(message) from None
+    if reply.refusal:
+        raise Unavailable(reply.refusal)
     return reply
 
 

@@ -47,7 +47,7 @@ class MergeProgress(_message.Message):
     def __init__(self, phase: _Optional[_Union[MergeProgress.Phase, str]] = ..., share: _Optional[float] = ...) -> None: ...
 
 class MergeRequest(_message.Message):
-    __slots__ = ["allow_unrelated", "begun_in", "dry_run", "from_fork_point", "message", "only", "pick", "piece_records", "prefer", "rebase_at", "request_id", "reset_to", "revert", "revert_all", "source", "target"]
+    __slots__ = ["allow_unrelated", "begun_in", "dry_run", "from_fork_point", "message", "only", "pick", "piece_records", "prefer", "rebase_at", "request_id", "reset_to", "revert", "revert_all", "source", "takes_refusal", "target"]
     class Side(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     ALLOW_UNRELATED_FIELD_NUMBER: _ClassVar[int]
@@ -67,6 +67,7 @@ class MergeRequest(_message.Message):
     REVERT_FIELD_NUMBER: _ClassVar[int]
     SOURCE: MergeRequest.Side
     SOURCE_FIELD_NUMBER: _ClassVar[int]
+    TAKES_REFUSAL_FIELD_NUMBER: _ClassVar[int]
     TARGET: MergeRequest.Side
     TARGET_FIELD_NUMBER: _ClassVar[int]
     allow_unrelated: bool
@@ -84,17 +85,19 @@ class MergeRequest(_message.Message):
     revert: CommitRange
     revert_all: bool
     source: str
+    takes_refusal: bool
     target: str
-    def __init__(self, source: _Optional[str] = ..., target: _Optional[str] = ..., prefer: _Optional[_Union[MergeRequest.Side, str]] = ..., dry_run: bool = ..., request_id: _Optional[int] = ..., begun_in: _Optional[int] = ..., piece_records: _Optional[int] = ..., from_fork_point: bool = ..., allow_unrelated: bool = ..., only: _Optional[_Union[_compare_pb2.Selection, _Mapping]] = ..., message: _Optional[str] = ..., revert_all: bool = ..., pick: _Optional[_Union[CommitRange, _Mapping]] = ..., revert: _Optional[_Union[CommitRange, _Mapping]] = ..., reset_to: _Optional[int] = ..., rebase_at: _Optional[int] = ...) -> None: ...
+    def __init__(self, source: _Optional[str] = ..., target: _Optional[str] = ..., prefer: _Optional[_Union[MergeRequest.Side, str]] = ..., dry_run: bool = ..., request_id: _Optional[int] = ..., begun_in: _Optional[int] = ..., piece_records: _Optional[int] = ..., from_fork_point: bool = ..., allow_unrelated: bool = ..., only: _Optional[_Union[_compare_pb2.Selection, _Mapping]] = ..., message: _Optional[str] = ..., revert_all: bool = ..., takes_refusal: bool = ..., pick: _Optional[_Union[CommitRange, _Mapping]] = ..., revert: _Optional[_Union[CommitRange, _Mapping]] = ..., reset_to: _Optional[int] = ..., rebase_at: _Optional[int] = ...) -> None: ...
 
 class MergeResult(_message.Message):
-    __slots__ = ["conflict_count", "conflicts", "entities", "links", "progress", "rebased", "stamp"]
+    __slots__ = ["conflict_count", "conflicts", "entities", "links", "progress", "rebased", "refusal", "stamp"]
     CONFLICTS_FIELD_NUMBER: _ClassVar[int]
     CONFLICT_COUNT_FIELD_NUMBER: _ClassVar[int]
     ENTITIES_FIELD_NUMBER: _ClassVar[int]
     LINKS_FIELD_NUMBER: _ClassVar[int]
     PROGRESS_FIELD_NUMBER: _ClassVar[int]
     REBASED_FIELD_NUMBER: _ClassVar[int]
+    REFUSAL_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
     conflict_count: int
     conflicts: _containers.RepeatedCompositeFieldContainer[MergeConflict]
@@ -102,5 +105,6 @@ class MergeResult(_message.Message):
     links: int
     progress: MergeProgress
     rebased: str
+    refusal: str
     stamp: int
-    def __init__(self, stamp: _Optional[int] = ..., conflicts: _Optional[_Iterable[_Union[MergeConflict, _Mapping]]] = ..., conflict_count: _Optional[int] = ..., entities: _Optional[int] = ..., links: _Optional[int] = ..., progress: _Optional[_Union[MergeProgress, _Mapping]] = ..., rebased: _Optional[str] = ...) -> None: ...
+    def __init__(self, stamp: _Optional[int] = ..., conflicts: _Optional[_Iterable[_Union[MergeConflict, _Mapping]]] = ..., conflict_count: _Optional[int] = ..., entities: _Optional[int] = ..., links: _Optional[int] = ..., progress: _Optional[_Union[MergeProgress, _Mapping]] = ..., rebased: _Optional[str] = ..., refusal: _Optional[str] = ...) -> None: ...

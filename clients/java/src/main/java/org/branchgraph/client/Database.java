@@ -392,8 +392,13 @@ public final class Database implements AutoCloseable {
 
   static MergeResult merge(Remote remote, MergeRequest request, Consumer<MergeProgress> progress) {
     var underWay = new AtomicBoolean();
+    MergeResult result;
     try {
-      return Merger.merge(remote, request, progress.andThen(unused -> underWay.set(true)));
+      result =
+          Merger.merge(
+              remote,
+              request.toBuilder().setTakesRefusal(true).build(),
+              progress.andThen(unused -> underWay.set(true)));
     } catch (UnavailableException | DeniedException e) {
       // A token that has been revoked is not told how its merge ended.
       throw underWay.get()
@@ -402,6 +407,10 @@ public final class Database implements AutoCloseable {
               null)
           : e;
     }
+    if (!result.getRefusal().isEmpty()) {
+      throw new UnavailableException(result.getRefusal());
+    }
+    return result;
   }
 
   /** Ends all open transactions. A commit still under way gets an unknown outcome. */

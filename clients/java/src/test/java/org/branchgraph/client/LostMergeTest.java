@@ -1,5 +1,6 @@
 package org.branchgraph.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Metadata;
@@ -34,6 +35,27 @@ class LostMergeTest extends MergesGrpc.MergesImplBase {
       assertThatThrownBy(() -> Database.merge(impatient(db), request, progress -> {}))
           .isInstanceOf(UnavailableException.class);
     }
+  }
+
+  @Test
+  void aRefusalForWantOfRoomIsFinalThoughTheMergeWasUnderWay() {
+    var replies =
+        List.of(
+                MergeResult.newBuilder().setProgress(MergeProgress.getDefaultInstance()).build(),
+                MergeResult.newBuilder().setRefusal("no room").build())
+            .iterator();
+    Remote node =
+        new Remote() {
+          @Override
+          public <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+            assertThat(((MergeRequest) request).getTakesRefusal()).isTrue();
+            return method.parseResponse(replies.next().toByteString().newInput());
+          }
+        };
+    assertThatThrownBy(
+            () -> Database.merge(node, MergeRequest.getDefaultInstance(), progress -> {}))
+        .isInstanceOf(UnavailableException.class)
+        .hasMessage("no room");
   }
 
   /** A merge would otherwise keep asking for two minutes. */

@@ -199,6 +199,20 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
+  /** A place at such a gate is kept however long its holder waits. See docs/design/load.md. */
+  @Test
+  void plainGatesServeOneJobOrOnlyLocalWork() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("org.branchgraph.core.collector..")
+        .and()
+        .haveNameNotMatching(".*\\.(Gate|Lookups|QueryWorkers|IndexService|ChangeService)")
+        .should()
+        .dependOnClassesThat()
+        .haveFullyQualifiedName("org.branchgraph.core.runtime.Gate")
+        .check(CLASSES);
+  }
+
   @Test
   void nothingDeserializesJavaObjects() {
     noClasses()

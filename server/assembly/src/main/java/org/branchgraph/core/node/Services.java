@@ -24,8 +24,8 @@ import org.branchgraph.core.merge.MergeJanitor;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.query.index.IndexApi;
 import org.branchgraph.core.runtime.Clock;
-import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.JobGate;
 import org.branchgraph.core.shard.ActivityService;
 import org.branchgraph.core.shard.CommitService;
 import org.branchgraph.core.shard.Replicas;
@@ -73,7 +73,7 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
     new ChangeApi(catalog, clock, router, host.secrets()).register(api);
     new ClusterApi(gateway.lane(), catalog, clock, membership).register(api);
     int clientLanes = Math.max(1, host.lanes().size() - 1);
-    new ActivityApi(rpc, clientLanes, catalog, gateway.sessions().tabs()).register(api);
+    new ActivityApi(rpc, clientLanes, catalog, heap, gateway.sessions().tabs()).register(api);
     CollectorApi.register(api, rpc, catalog, router);
     new ActivityService(replicas, clock).serve(rpc);
     new SharedCommitService(replicas).serve(rpc);
@@ -82,7 +82,7 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
     ChangeService.serve(rpc, host.store(), replicas, host.heap(), lanesHeap / CHANGE_LISTS_SHARE);
     CommitService.serve(rpc, host.store(), replicas);
     new CommitsApi(views, logs).register(api);
-    Gate longJobs = new Gate(LONG_JOBS_AT_ONCE, LONG_JOBS_WAITING);
+    JobGate longJobs = new JobGate(gateway.lane(), heap, LONG_JOBS_AT_ONCE, LONG_JOBS_WAITING);
     CompareApi.register(
         api, rpc, catalog, router, views, reader, heap, gateway.transactions(), longJobs);
     SyncApi.register(
@@ -96,7 +96,8 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
         heap,
         longJobs,
         membership.vitals()::noteSyncSent);
-    new MergeApi(rpc, catalog, clock, views, merges(), gateway.sessions().tabs()).register(api);
+    new MergeApi(rpc, catalog, clock, views, heap, merges(), gateway.sessions().tabs())
+        .register(api);
   }
 
   void registerOnControlLane() {

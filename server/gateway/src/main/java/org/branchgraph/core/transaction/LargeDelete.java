@@ -17,8 +17,8 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.JobGate;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.CommitRequest;
@@ -32,7 +32,7 @@ import org.branchgraph.core.view.Views;
 final class LargeDelete {
   private static final long CALL_MILLIS = 15_000;
 
-  /** For a page of records, and the tombstones that are on their way. */
+  /** For the tombstones that are on their way. Pages are paid for as they are read. */
   private static final long WORKING_BYTES = 8 << 20;
 
   private final Lane lane;
@@ -57,7 +57,7 @@ final class LargeDelete {
       Views views,
       ViewReader reader,
       HeapBudget heap,
-      Gate turns,
+      JobGate turns,
       Branch branch,
       WriteSet writes) {
     this.lane = lane;
@@ -70,14 +70,14 @@ final class LargeDelete {
     detached = writes.detached();
     spared = writes.writtenAgain();
     opened = lane.spawn(() -> transactions.stage(branch.getId(), false));
-    staged = lane.start(() -> turns.pass(this::stageInTurn));
+    staged = lane.start(() -> turns.pass(branch.getId(), this::stageInTurn));
   }
 
   private Done stageInTurn() {
     requireOpen();
     try (Account account = heap.open()) {
       account.keep(WORKING_BYTES);
-      stage(opened.await());
+      stage(opened.await(), account);
       return Done.DONE;
     }
   }
@@ -118,7 +118,7 @@ final class LargeDelete {
     opened.await().renew();
   }
 
-  private void stage(StagedCommit commit) {
+  private void stage(StagedCommit commit, Account account) {
     ids.forEach(commit::guard);
     commit.flush();
     View view = views.latest(branch, lane.deadline(CALL_MILLIS));
@@ -126,7 +126,7 @@ final class LargeDelete {
         ids.stream()
             .map(id -> Spans.entity(id, Part.HEADER, detached.contains(id) ? Part.IN : Part.OUT))
             .toList();
-    SpanReader records = new SpanReader(spans, some -> read(view, some));
+    SpanReader records = new SpanReader(spans, some -> read(view, some, account));
     while (records.hasNext()) {
       records.next(
           (span, page) -> Pages.versions(page).forEach(each -> remove(each.getKey(), commit)));
@@ -134,10 +134,10 @@ final class LargeDelete {
     commit.flush();
   }
 
-  private List<Page> read(View view, List<Span> spans) {
+  private List<Page> read(View view, List<Span> spans, Account account) {
     requireOpen();
     transactions.lease(view.stamp());
-    return reader.read(view, spans, 0, false, lane.deadline(CALL_MILLIS));
+    return reader.read(view, spans, 0, false, lane.deadline(CALL_MILLIS).chargedTo(account));
   }
 
   private void remove(ByteString key, StagedCommit commit) {

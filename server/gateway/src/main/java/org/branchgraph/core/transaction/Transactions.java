@@ -21,8 +21,8 @@ import org.branchgraph.core.runtime.Bag;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.JobGate;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.shard.Claim;
 import org.branchgraph.core.shard.CommitRequest;
@@ -52,7 +52,7 @@ public final class Transactions {
   private final SnapshotFactory snapshots;
   private final SnapshotFloor floor;
   private final Committer.Factory committers;
-  private final Gate largeDeletes = new Gate(LARGE_DELETES_AT_ONCE, Integer.MAX_VALUE);
+  private final JobGate largeDeletes;
   private final long openedNanos;
   private final long name;
   private final Bag<Transaction> open = new Bag<>();
@@ -72,6 +72,7 @@ public final class Transactions {
     this.catalog = catalog;
     this.reader = reader;
     this.heap = heap;
+    largeDeletes = new JobGate(lane, heap, LARGE_DELETES_AT_ONCE);
     this.snapshots = snapshots;
     this.committers = committers;
     clock = snapshots.clock();

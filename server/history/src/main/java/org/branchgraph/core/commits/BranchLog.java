@@ -35,8 +35,8 @@ import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.JobGate;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.CommitsQuery;
 import org.branchgraph.core.shard.IndexedCommit;
@@ -188,7 +188,7 @@ public final class BranchLog {
     return new BranchLog(catalog, clock, router, views, reader, heap, other, deadline);
   }
 
-  LogPage follow(LogRequest request, Gate pages) {
+  LogPage follow(LogRequest request, JobGate pages) {
     if (request.getSince() == 0 || request.getUntil() != 0 || !request.getId().isEmpty()) {
       throw INVALID_ARGUMENT.because(
           "to follow a log, give a start, and neither an end nor an entity");
@@ -202,7 +202,7 @@ public final class BranchLog {
       // Unlike a barrier, a read at the clock adds nothing to the shards' logs.
       long until = branch.getMirror() ? views.published(row()).stamp() : clock.now();
       LogRequest next = rest;
-      LogPage page = pages.pass(deadline, () -> readForward(next, until));
+      LogPage page = pages.pass(branch.getId(), deadline, () -> readForward(next, until));
       if (page.getCommitsCount() > 0) {
         return page;
       }

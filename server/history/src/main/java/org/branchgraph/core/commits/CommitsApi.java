@@ -3,6 +3,7 @@ package org.branchgraph.core.commits;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 
+import java.util.List;
 import org.branchgraph.api.CommitInfo;
 import org.branchgraph.api.CommitsGrpc;
 import org.branchgraph.api.GetCommitRequest;
@@ -14,7 +15,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.JobGate;
 import org.branchgraph.core.view.Views;
 
 /** Serves the Commits calls on one lane. */
@@ -26,11 +27,12 @@ public final class CommitsApi {
   private final BranchLog.Factory logs;
 
   /** Bounds the memory of the pages, and the workers that read journals for them. */
-  private final Gate pages = new Gate(PAGES_AT_ONCE, PAGES_WAITING);
+  private final JobGate pages;
 
   public CommitsApi(Views views, BranchLog.Factory logs) {
     this.views = views;
     this.logs = logs;
+    pages = new JobGate(logs.router().lane(), logs.heap(), PAGES_AT_ONCE, PAGES_WAITING);
   }
 
   public void register(Api api) {
@@ -44,10 +46,11 @@ public final class CommitsApi {
     } else if (!request.getId().isEmpty()) {
       Limits.checkId(request.getId());
     }
-    BranchLog log = logs.of(views.branch(request.getBranch(), deadline), deadline);
+    Branch branch = views.branch(request.getBranch(), deadline);
+    BranchLog log = logs.of(branch, deadline);
     return request.getFollow()
         ? log.follow(request, pages)
-        : pages.pass(deadline, () -> log.list(request));
+        : pages.pass(List.of(branch.getId(), request.getId()), deadline, () -> log.list(request));
   }
 
   private CommitInfo get(Caller caller, GetCommitRequest request, Deadline deadline) {
@@ -57,7 +60,8 @@ public final class CommitsApi {
             branch,
             request.getStamp(),
             deadline,
-            log -> pages.pass(deadline, () -> log.commit(request.getStamp(), true)));
+            log ->
+                pages.pass(branch.getId(), deadline, () -> log.commit(request.getStamp(), true)));
     CommitInfo commit = found.commit();
     if (found.shownBy().getId() == branch.getId()) {
       return commit;

@@ -85,7 +85,7 @@ public final class ChangeService {
   private final HeapBudget heap;
   private final long keptBytesMax;
   private final AtomicBoolean makingRoom = new AtomicBoolean();
-  private final Gate builds = new Gate(BUILDS_AT_ONCE, Integer.MAX_VALUE);
+  private final Gate builds = new Gate(BUILDS_AT_ONCE);
 
   /** The least recently used first, each with whether it has been used in this period. */
   private final SequencedMap<Kept, Boolean> kept = new LinkedHashMap<>();
@@ -211,9 +211,16 @@ public final class ChangeService {
             heap.openForExtras());
     boolean journaled = read.getSince() >= request.getJournaledSince();
     kept.put(next, true);
-    next.index().follow(lane.spawn(() -> builds.pass(() -> build(replica, next, journaled))));
+    next.index().follow(lane.spawn(() -> buildInTurn(replica, next, journaled)));
     next.index().onDone(unused -> settle(next));
     return next;
+  }
+
+  /** It waits for its shard before it takes a place, which other shards' lists need too. */
+  private ChangeIndex buildInTurn(Replica replica, Kept wanted, boolean journaled) {
+    int layer = wanted.layer();
+    replica.awaitReadable(layer, heldPart(replica, layer), wanted.settled(), true);
+    return builds.pass(() -> build(replica, wanted, journaled));
   }
 
   private ChangeIndex build(Replica replica, Kept wanted, boolean journaled) {

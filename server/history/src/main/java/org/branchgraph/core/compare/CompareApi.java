@@ -24,8 +24,8 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.JobGate;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.Transactions;
 import org.branchgraph.core.view.View;
@@ -52,7 +52,7 @@ public final class CompareApi {
   private final HeapBudget heap;
   private final Transactions transactions;
   private final Snapshots snapshots;
-  private final Gate gate;
+  private final JobGate gate;
 
   private CompareApi(
       Api api,
@@ -63,7 +63,7 @@ public final class CompareApi {
       ViewReader reader,
       HeapBudget heap,
       Transactions transactions,
-      Gate gate) {
+      JobGate gate) {
     this.api = api;
     this.rpc = rpc;
     this.catalog = catalog;
@@ -86,7 +86,7 @@ public final class CompareApi {
       ViewReader reader,
       HeapBudget heap,
       Transactions transactions,
-      Gate gate) {
+      JobGate gate) {
     new CompareApi(api, rpc, catalog, router, views, reader, heap, transactions, gate).register();
   }
 
@@ -96,12 +96,13 @@ public final class CompareApi {
         CompareGrpc.getHistoryMethod(),
         Caller.Role.READER,
         (caller, request, deadline) ->
-            gate.pass(deadline, () -> metered(deadline, paid -> history(request, paid))));
+            gate.pass(request, deadline, () -> metered(deadline, paid -> history(request, paid))));
     CrossBranchTable table = new CrossBranchTable(reader, heap, snapshots);
     api.serve(
         CompareGrpc.getTableMethod(),
         Caller.Role.READER,
-        (caller, request, deadline) -> gate.pass(deadline, () -> table.page(request, deadline)));
+        (caller, request, deadline) ->
+            gate.pass(request, deadline, () -> table.page(request, deadline)));
     servePages(
         CompareGrpc.getDiffMethod(),
         (from, to, branch, request, deadline) ->
@@ -127,7 +128,10 @@ public final class CompareApi {
         method,
         Caller.Role.READER,
         (caller, request, deadline) ->
-            gate.pass(deadline, () -> metered(deadline, paid -> page(pager, request, paid))));
+            gate.pass(
+                List.of(method, request.getFrom().getBranch(), request.getTo().getBranch()),
+                deadline,
+                () -> metered(deadline, paid -> page(pager, request, paid))));
   }
 
   /** The call's reads draw on the heap's budget, so that few at once hold large records. */

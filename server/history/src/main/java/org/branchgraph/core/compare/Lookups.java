@@ -46,7 +46,7 @@ public final class Lookups {
 
   private final ViewReader reader;
   private final boolean uncached;
-  private final Gate turns = new Gate(TURNS_AT_ONCE, Integer.MAX_VALUE);
+  private final Gate turns = new Gate(TURNS_AT_ONCE);
   private final Map<View, Batcher<Wanted, Found>> joint = new HashMap<>();
 
   public Lookups(ViewReader reader) {

@@ -39,6 +39,34 @@ final class Endings {
     update.put(TABLE, Long.toHexString(requestId), ending);
   }
 
+  /** Null if the request may begin anew after this failure. */
+  static @Nullable Ending ifLasting(Failure failure) {
+    return failure.isTransient() || failure.kind() == Failure.Kind.OUTCOME_UNKNOWN
+        ? null
+        : failed(failure).build();
+  }
+
+  /** It is final if the caller can be told so. Any other goes on asking, and may yet find room. */
+  static Ending withoutRoom(MergeRequest request, Failure refusal, long lackingBytes) {
+    Ending.Builder ending = failed(refusal);
+    return (request.getTakesRefusal() ? ending : ending.setLackingBytes(lackingBytes)).build();
+  }
+
+  static boolean isFinalRefusal(Ending ending) {
+    return ending.getFailure().equals(Failure.Kind.UNAVAILABLE.name()) && !ending.hasLackingBytes();
+  }
+
+  private static Ending.Builder failed(Failure failure) {
+    return Ending.newBuilder().setFailure(failure.kind().name()).setReason(failure.getMessage());
+  }
+
+  /** The job's first ending stands. */
+  static void propose(Job.Builder job, @Nullable Ending ending) {
+    if (ending != null && !job.hasEnding()) {
+      job.setEnding(ending);
+    }
+  }
+
   /** Lets the request begin anew. */
   static void retract(Catalog.Update update, long requestId) {
     update.remove(TABLE, Long.toHexString(requestId));

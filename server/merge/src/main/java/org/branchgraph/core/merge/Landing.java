@@ -116,6 +116,10 @@ final class Landing {
     commit.flush();
   }
 
+  boolean isStaged() {
+    return staged != null;
+  }
+
   void restage(List<Version> records) {
     if (staged != null) {
       staged.replace(records);

@@ -6,7 +6,6 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -16,7 +15,6 @@ import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Catalog;
-import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.cluster.hosting.RoomCheck;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.Entities;
@@ -46,6 +44,9 @@ import org.jspecify.annotations.Nullable;
 final class LargeMerge {
   private static final int FIBERS = 8;
 
+  /** On the disks: the spool, the stage, and the target's own. */
+  private static final int COPIES = 3;
+
   /** After so many have been overtaken by the target's commits, it is frozen from the start. */
   private static final int OPEN_ATTEMPTS = 2;
 
@@ -69,7 +70,7 @@ final class LargeMerge {
   /** The target's stamp up to which the outcome is known to hold. */
   private long checked;
 
-  private LongSupplier spooledBytes = () -> 0;
+  private @Nullable OutcomeSpool lastSpool;
 
   LargeMerge(
       Rpc rpc,
@@ -126,34 +127,29 @@ final class LargeMerge {
         landing.unstage();
       }
     } catch (Failure failure) {
-      Failure noRoom = failure.isTransient() ? lackOfRoom() : null;
-      Failure cause = noRoom == null ? failure : noRoom;
-      boolean lasting =
-          noRoom != null
-              || (!failure.isTransient() && failure.kind() != Failure.Kind.OUTCOME_UNKNOWN);
+      Ending ending = endingAfter(failure);
       // The row settles a commit in doubt. Without an ending, the request will begin anew.
-      driver.change(
-          (update, job) -> {
-            if (!job.hasEnding() && lasting) {
-              if (noRoom != null) {
-                job.getEndingBuilder().setLackingBytes(spooledBytes.getAsLong());
-              }
-              job.getEndingBuilder().setFailure(cause.kind().name()).setReason(cause.getMessage());
-            }
-          });
+      driver.change((update, job) -> Endings.propose(job, ending));
       return driver.job().getEnding().getResult().getStamp() != 0 && !driver.job().getCopied();
     }
   }
 
-  /** For more of the spool, or for its copy in the target, which nothing could take back. */
-  private @Nullable Failure lackOfRoom() {
-    CatalogView view = catalog.view();
-    long bytes = spooledBytes.getAsLong();
-    Failure inTarget = RoomCheck.refusal(rpc, view, driver.job().getTarget(), bytes);
-    return inTarget != null
-        ? inTarget
-        : RoomCheck.refusal(
-            rpc, view, driver.job().getSpool(), Math.min(bytes, OutcomeSpool.BUFFER_BYTES));
+  private @Nullable Ending endingAfter(Failure failure) {
+    if (failure.isTransient() && lastSpool instanceof OutcomeSpool spool) {
+      Failure inSpool = spool.lackOfRoom();
+      Failure noRoom = inSpool != null ? inSpool : lackOfRoomInTarget(spool);
+      if (noRoom != null) {
+        return Endings.withoutRoom(request, noRoom, COPIES * spool.flushedBytes());
+      }
+    }
+    return Endings.ifLasting(failure);
+  }
+
+  /** For the stage if that is still to come, and for the records, which nothing could take back. */
+  private @Nullable Failure lackOfRoomInTarget(OutcomeSpool spool) {
+    int copies = landing.isStaged() || driver.job().getEpoch() != 0 ? 1 : 2;
+    return RoomCheck.refusal(
+        rpc, catalog.view(), driver.job().getTarget(), copies * spool.flushedBytes());
   }
 
   /** Null if a commit on the target has spoiled the outcome. */
@@ -181,7 +177,7 @@ final class LargeMerge {
             driver::step);
     driver.report(MergeProgress.Phase.COMPARING, merge::shareDone);
     OutcomeSpool spool = landing.openSpool();
-    spooledBytes = spool::flushedBytes;
+    lastSpool = spool;
     MergeResult result =
         readingTarget(() -> merge.decide(() -> target, FIBERS, whileWanted(merge, spool)));
     if (!merge.writes()) {
@@ -194,11 +190,14 @@ final class LargeMerge {
       return merge;
     }
     spool.flush();
-    Failure noRoom = lackOfRoom();
+    Failure noRoom = lackOfRoomInTarget(spool);
     if (noRoom != null) {
       throw noRoom;
     }
-    stage(spool, merge.receipt(result).getKey());
+    // A stage gains nothing if the target is frozen already.
+    if (driver.job().getEpoch() == 0) {
+      stageIfPossible(() -> landing.stage(spool, merge.receipt(result).getKey()));
+    }
     if (!catchUp(merge, spool)) {
       return null;
     }
@@ -210,17 +209,6 @@ final class LargeMerge {
     stageIfPossible(() -> landing.stageLast(receipt));
     landing.commit(caller, source, restated, spool.settledAt());
     return merge;
-  }
-
-  /** It takes room for a third copy, and gains nothing if the target is frozen already. */
-  private void stage(OutcomeSpool spool, ByteString receipt) {
-    Job job = driver.job();
-    CatalogView view = catalog.view();
-    if (job.getEpoch() != 0
-        || RoomCheck.refusal(rpc, view, job.getTarget(), 2 * spool.flushedBytes()) != null) {
-      return;
-    }
-    stageIfPossible(() -> landing.stage(spool, receipt));
   }
 
   private void stageIfPossible(Runnable staging) {

@@ -6,6 +6,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.collect.Iterables;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -29,7 +30,8 @@ import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.JobGate;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.usage.Tabs;
 import org.branchgraph.core.usage.Task;
@@ -44,6 +46,7 @@ import org.slf4j.LoggerFactory;
 public final class MergeApi {
   private static final Logger LOG = LoggerFactory.getLogger(MergeApi.class);
   private static final int WAITING_MAX = 64;
+  private static final int REBASES_AT_ONCE = 4;
   private static final long POLL_MILLIS = 25;
   private static final long REPORT_MILLIS = 1000;
 
@@ -57,22 +60,29 @@ public final class MergeApi {
   private final MergeFactory factory;
   private final Tabs tabs;
 
-  /** These bound the memory that a lane's merges take. */
-  private final Gate smallMerges = new Gate(1, WAITING_MAX);
+  private final JobGate smallMerges;
+  private final JobGate largeMerges;
 
-  /** A merge from a branch that a rebase has frozen waits for the rebase, within its gate. */
-  private final Gate smallMergesOfRebases = new Gate(1, WAITING_MAX);
-
-  private final Gate largeMerges = Gate.oneAtATime();
+  /** A rebase queues here only, before it holds any writer. Its own merges pass no gate. */
+  private final JobGate rebases;
 
   public MergeApi(
-      Rpc rpc, Catalog catalog, Clock clock, Views views, MergeFactory factory, Tabs tabs) {
+      Rpc rpc,
+      Catalog catalog,
+      Clock clock,
+      Views views,
+      HeapBudget heap,
+      MergeFactory factory,
+      Tabs tabs) {
     this.tabs = tabs;
     this.rpc = rpc;
     this.catalog = catalog;
     this.clock = clock;
     this.views = views;
     this.factory = factory;
+    smallMerges = new JobGate(rpc.lane(), heap, 1, WAITING_MAX);
+    largeMerges = new JobGate(rpc.lane(), heap, 1);
+    rebases = new JobGate(rpc.lane(), heap, REBASES_AT_ONCE);
   }
 
   public void register(Api api) {
@@ -133,7 +143,7 @@ public final class MergeApi {
         throw failure;
       }
       // It may have committed before the deletion, and forks of the target then hold it.
-      return follow(request.getRequestId(), deadline.within(REPORT_MILLIS));
+      return follow(request, deadline.within(REPORT_MILLIS));
     }
     forgetPastLackOfRoom(request.getRequestId(), target, deadline);
     CatalogView catalogView = catalog.view();
@@ -153,11 +163,14 @@ public final class MergeApi {
       if (!request.getDryRun()) {
         views.quotas().requireRoom(target, deadline);
       }
-      Gate gate = chosen == null ? smallMerges : smallMergesOfRebases;
+      Supplier<Optional<MergeResult>> merge =
+          () -> begin(caller, request, source, chosen, target, deadline);
       Optional<MergeResult> result =
           request.hasRebaseAt()
               ? beginRebase(caller, request, target, deadline)
-              : gate.pass(deadline, () -> begin(caller, request, source, chosen, target, deadline));
+              : chosen != null
+                  ? merge.get()
+                  : smallMerges.pass(List.of(source.getId(), target.getId()), deadline, merge);
       if (result.isPresent()) {
         return result.get();
       }
@@ -165,7 +178,7 @@ public final class MergeApi {
       // Never from the call that began the job, whose caller must learn that it is under way.
       throw UNAVAILABLE.because("this node is cut off; the merge may go on without it");
     }
-    return follow(request.getRequestId(), deadline.within(REPORT_MILLIS));
+    return follow(request, deadline.within(REPORT_MILLIS));
   }
 
   private boolean hasBegun(long requestId) {
@@ -253,9 +266,14 @@ public final class MergeApi {
               deadline,
               update -> newJob(update, caller, request, target).filter(job -> from.stands(update)))
           .ifPresentOrElse(
-              driver ->
-                  show(
-                      driver, caller, "merge", start(factory.large(driver, caller, request, from))),
+              driver -> {
+                Runnable merge = factory.large(driver, caller, request, from)::run;
+                show(
+                    driver,
+                    caller,
+                    "merge",
+                    chosen == null ? start(largeMerges, target, merge) : rpc.lane().start(merge));
+              },
               () -> from.release(0, deadline));
     }
     // A rebase sends no copies of its requests.
@@ -287,7 +305,7 @@ public final class MergeApi {
                       caller,
                       request,
                       (merge, chosen, step) -> advance(caller, merge, chosen, step));
-              show(driver, caller, "rebase", rpc.lane().start(rebase::run));
+              show(driver, caller, "rebase", start(rebases, old, rebase::run));
             });
     return Optional.empty();
   }
@@ -335,17 +353,20 @@ public final class MergeApi {
         : Optional.empty();
   }
 
-  private Promise<Done> start(LargeMerge merge) {
-    return rpc.lane().spawn(() -> largeMerges.pass(() -> rpc.lane().start(merge::run).await()));
+  private Promise<Done> start(JobGate gate, Branch target, Runnable job) {
+    return rpc.lane().spawn(() -> gate.pass(target.getId(), () -> rpc.lane().start(job).await()));
   }
 
   /** How the request's job has ended, or else by the deadline how far it is. */
-  private MergeResult follow(long requestId, Deadline deadline) {
+  private MergeResult follow(MergeRequest request, Deadline deadline) {
+    long requestId = request.getRequestId();
     while (true) {
       CatalogView catalogView = catalog.view();
       Ending ending = Endings.of(catalogView, requestId);
       if (ending != null && ending.hasResult()) {
         return ending.getResult();
+      } else if (ending != null && request.getTakesRefusal() && Endings.isFinalRefusal(ending)) {
+        return MergeResult.newBuilder().setRefusal(ending.getReason()).build();
       } else if (ending != null) {
         throw Failure.Kind.valueOf(ending.getFailure()).because(ending.getReason());
       } else if (deadline.millisLeft() < 2 * POLL_MILLIS) {

@@ -134,7 +134,7 @@ public final class MergeFactory {
         router,
         views,
         transactions,
-        () -> new OutcomeSpool(router, reader, heap, driver, pieceRecords),
+        () -> new OutcomeSpool(rpc, router, reader, heap, driver, pieceRecords),
         driver,
         pieceRecords);
   }

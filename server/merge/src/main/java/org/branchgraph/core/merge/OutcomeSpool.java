@@ -12,20 +12,26 @@ import java.util.random.RandomGenerator;
 import org.branchgraph.core.branch.Layers;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.Purges;
+import org.branchgraph.core.cluster.hosting.RoomCheck;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.shard.Headroom;
 import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.receive.LayerWriter;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.ViewReader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A large merge's outcome, in a hidden layer. The records to be written have one stamp, and the
@@ -37,14 +43,16 @@ final class OutcomeSpool implements Outcome {
   private static final long WRITTEN = 2;
   private static final long LAST = 1000;
   private static final int BUFFER_RECORDS = 10_000;
-  static final int BUFFER_BYTES = 4 << 20;
+  private static final int BUFFER_BYTES = 4 << 20;
   private static final int BUFFERS_PER_HEAP = 128;
   private static final int FIBERS = 8;
+  private static final long FIRST_TRY_MILLIS = 2000;
 
   /** Of a page that is read here, sent to a shard, and logged and applied by a replica. */
   private static final int COPIES = 8;
 
   private final JobLease driver;
+  private final Rpc rpc;
   private final Router router;
   private final ViewReader reader;
   private final HeapBudget heap;
@@ -58,9 +66,15 @@ final class OutcomeSpool implements Outcome {
 
   /** The one that the driver's job has. */
   OutcomeSpool(
-      Router router, ViewReader reader, HeapBudget heap, JobLease driver, int bufferRecords) {
+      Rpc rpc,
+      Router router,
+      ViewReader reader,
+      HeapBudget heap,
+      JobLease driver,
+      int bufferRecords) {
     this.driver = driver;
     this.bufferRecords = Math.min(bufferRecords, BUFFER_RECORDS);
+    this.rpc = rpc;
     this.router = router;
     this.reader = reader;
     this.heap = heap;
@@ -80,6 +94,7 @@ final class OutcomeSpool implements Outcome {
     Branch row = update.branch(layer);
     if (row != null) {
       update.put(row.toBuilder().setDeletedAt(1));
+      Purges.callForBurial(update);
     }
   }
 
@@ -138,9 +153,31 @@ final class OutcomeSpool implements Outcome {
     full.sort(Comparator.comparing(Version::getKey, Spans.ORDER));
     try (Account account = heap.open()) {
       account.add(weight);
-      long written = new LayerWriter(router, layer, 0).put(full, driver.step());
+      long written = put(full);
       settledAt = Math.max(settledAt, written);
     }
+  }
+
+  /** A shard's refusal for want of room is tried again like any other, so this looks in between. */
+  private long put(List<Version> records) {
+    Deadline step = driver.step();
+    for (int tries = 0; ; tries++) {
+      try {
+        return new LayerWriter(router, layer, 0)
+            .put(records, step.within(FIRST_TRY_MILLIS << Math.min(tries, 6)));
+      } catch (Failure failure) {
+        if (!failure.isTransient() || lackOfRoom() != null) {
+          throw failure;
+        }
+        step.backOff(tries, failure);
+      }
+    }
+  }
+
+  /** For another buffer. */
+  @Nullable Failure lackOfRoom() {
+    long next = Headroom.COPIES * Math.min(flushedBytes, BUFFER_BYTES);
+    return RoomCheck.refusal(rpc, router.map(), layer, next);
   }
 
   private long bufferBytes() {

@@ -2,7 +2,6 @@ package org.branchgraph.core.merge;
 
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
-import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.protobuf.ByteString;
@@ -78,6 +77,8 @@ final class Rebase {
   /** The stamp of the old branch that was merged last. */
   private long merged;
 
+  private long lastMergeId;
+
   /** Since each base of the merge. */
   private @Nullable List<ParentChanges> parentChanges;
 
@@ -139,20 +140,22 @@ final class Rebase {
       try {
         decide();
       } catch (Failure failure) {
+        Ending ending = endingAfter(failure);
         // Without an ending, the request will begin anew.
-        driver.change(
-            (update, job) -> {
-              if (!job.hasEnding() && !failure.isTransient() && failure.kind() != OUTCOME_UNKNOWN) {
-                job.getEndingBuilder()
-                    .setFailure(failure.kind().name())
-                    .setReason(failure.getMessage());
-              }
-            });
+        driver.change((update, job) -> Endings.propose(job, ending));
       }
       landing.finish();
     } finally {
       driver.stop();
     }
+  }
+
+  private @Nullable Ending endingAfter(Failure failure) {
+    return Endings.of(catalog.view(), lastMergeId) instanceof Ending ofMerge
+            && ofMerge.hasLackingBytes()
+            && failure.isTransient()
+        ? Endings.withoutRoom(request, failure, ofMerge.getLackingBytes())
+        : Endings.ifLasting(failure);
   }
 
   private void decide() {
@@ -308,15 +311,17 @@ final class Rebase {
   private MergeResult merge() {
     CatalogView catalogView = catalog.view();
     Branch old = Snapshots.branch(catalogView, driver.job().getTarget());
+    lastMergeId = router.lane().random().nextLong();
     MergeRequest merge =
         request.toBuilder()
             .clearKind()
             .setBegunIn(catalogView.version())
+            .clearTakesRefusal()
             .setSource(BranchRef.of(old).text())
             .setTarget(BranchRef.of(Snapshots.branch(catalogView, driver.job().getDraft())).text())
             .setMessage(
                 request.getMessage().isEmpty() ? "Rebase " + old.getName() : request.getMessage())
-            .setRequestId(router.lane().random().nextLong())
+            .setRequestId(lastMergeId)
             .build();
     while (true) {
       MergeResult result = merges.advance(merge, this::snapshotToMerge, driver.step());

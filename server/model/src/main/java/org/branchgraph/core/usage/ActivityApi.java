@@ -22,7 +22,8 @@ import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.JobGate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,15 +42,16 @@ public final class ActivityApi {
   private final Tabs tabs;
   private final Canvass<TaskSearch, ActivityReport> tasks;
   private final Canvass<UsageRequest, UsageReport> usages;
-  private final Gate gate = new Gate(CALLS_AT_ONCE, CALLS_WAITING);
+  private final JobGate gate;
 
   /**
    * @param lanes how many of this node's lanes serve clients
    */
-  public ActivityApi(Rpc rpc, int lanes, Catalog catalog, Tabs tabs) {
+  public ActivityApi(Rpc rpc, int lanes, Catalog catalog, HeapBudget heap, Tabs tabs) {
     this.rpc = rpc;
     this.catalog = catalog;
     this.tabs = tabs;
+    gate = new JobGate(rpc.lane(), heap, CALLS_AT_ONCE, CALLS_WAITING);
     tasks = new Canvass<>(rpc, lanes, TASKS, this::findHere, UsageReports::join);
     usages =
         new Canvass<>(
@@ -100,6 +102,7 @@ public final class ActivityApi {
     ActivityReport.Builder report =
         gate
             .pass(
+                caller.user(),
                 deadline,
                 () ->
                     tasks.ask(
@@ -128,6 +131,7 @@ public final class ActivityApi {
     UsageReport.Builder report =
         gate
             .pass(
+                caller.user(),
                 deadline,
                 () ->
                     usages.ask(

@@ -1,48 +1,33 @@
 package org.branchgraph.core.runtime;
 
-import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
-
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Supplier;
 
-/** Lets a bounded number of fibers through at a time, and a bounded number wait. */
+/**
+ * Lets a bounded number of fibers through at a time. They must belong to one job, or wait for
+ * nothing but this node's workers. Any others need a {@link JobGate}.
+ */
 public final class Gate {
-  private final int waitingMax;
   private final Queue<Promise<Done>> waiting = new ArrayDeque<>();
   private int free;
 
-  public Gate(int width, int waitingMax) {
+  public Gate(int width) {
     this.free = width;
-    this.waitingMax = waitingMax;
   }
 
-  /** For fibers whose number is bounded already. */
   public static Gate oneAtATime() {
-    return new Gate(1, Integer.MAX_VALUE);
-  }
-
-  /** Runs the work when its turn comes, unless that is too late. */
-  public <T> T pass(Deadline deadline, Supplier<T> work) {
-    return pass(
-        () -> {
-          if (deadline.passed()) {
-            throw UNAVAILABLE.because("timed out behind other long jobs; try again later");
-          }
-          return work.get();
-        });
+    return new Gate(1);
   }
 
   /** Runs the work when its turn comes. */
   public <T> T pass(Supplier<T> work) {
     if (free > 0) {
       free--;
-    } else if (waiting.size() < waitingMax) {
+    } else {
       Promise<Done> turn = new Promise<>();
       waiting.add(turn);
       turn.await();
-    } else {
-      throw UNAVAILABLE.because("this node has too many long jobs under way; try again later");
     }
     try {
       return work.get();

@@ -18,15 +18,18 @@ import org.branchgraph.core.log.ReplicatedLog;
  */
 public final class Headroom {
   /** What is written goes to the log, and then to the store. */
-  private static final int COPIES = 2;
+  public static final int COPIES = 2;
+
+  /** A merge stages its last, small record while it holds its target. */
+  private static final int RECEIPT_BYTES = 64 << 10;
 
   /** The spare bytes fall with each write that is let through, until the node reports again. */
   private record Account(AtomicLong spareBytes, long reserveBytes) {}
 
   /** How far a write may go into the reserve, in quarters of it. */
   private enum Claim {
-    /** A sync or restore that does not fit leaves room for the commits of others. */
-    CHUNK(-1),
+    /** A sync, restore or merge that does not fit leaves room for the commits of others. */
+    BULK(-1),
     GROWTH(0),
     NO_GROWTH(2);
 
@@ -34,6 +37,10 @@ public final class Headroom {
 
     Claim(int quarters) {
       this.quarters = quarters;
+    }
+
+    long room(long spareBytes, long reserveBytes) {
+      return spareBytes + quarters * reserveBytes / 4;
     }
   }
 
@@ -67,14 +74,27 @@ public final class Headroom {
         && ((rewrite.getPutsCount() > 0 && rewrite.getFreedBytes() == 0)
             || !rewrite.getPackedPuts().isEmpty()
             || adminCommand.getStaging().getWritesCount() > 0)) {
-      // A merge's result is packed too, but is written under no epoch.
-      boolean isChunk = !rewrite.getPackedPuts().isEmpty() && rewrite.getEpoch() != 0;
-      Claim growth = isChunk ? Claim.CHUNK : Claim.GROWTH;
-      admit(
-          log,
-          adminCommand.getSerializedSize(),
-          adminCommand.hasRewrite() && rewrite.getPieceOf() == 0 ? growth : Claim.NO_GROWTH);
+      admit(log, adminCommand.getSerializedSize(), claimOf(adminCommand));
     }
+  }
+
+  private static Claim claimOf(AdminCommand adminCommand) {
+    Rewrite rewrite = adminCommand.getRewrite();
+    if (adminCommand.hasStaging()) {
+      Staging staging = adminCommand.getStaging();
+      return staging.getSerializedSize() > RECEIPT_BYTES
+              && addsData(Writes.of(staging.getWritesList()))
+          ? Claim.BULK
+          : Claim.NO_GROWTH;
+    } else if (rewrite.getPieceOf() != 0) {
+      return Claim.NO_GROWTH;
+    }
+    return rewrite.getPackedPuts().isEmpty() ? Claim.GROWTH : Claim.BULK;
+  }
+
+  /** What is left for syncs, restores and merges. */
+  public static long bulkBytes(long spareBytes, long reserveBytes) {
+    return Claim.BULK.room(spareBytes, reserveBytes);
   }
 
   /** Whether a stage may store its next piece, which ranks with deletions too. */
@@ -126,6 +146,6 @@ public final class Headroom {
   private boolean hasRoom(Member member, long bytes, Claim claim) {
     Account account = accounts.get(member.getNode());
     return account == null
-        || bytes <= account.spareBytes().get() + claim.quarters * account.reserveBytes() / 4;
+        || bytes <= claim.room(account.spareBytes().get(), account.reserveBytes());
   }
 }

@@ -3,6 +3,7 @@ package org.branchgraph.core.sync;
 import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
+import java.util.List;
 import org.branchgraph.api.SpreadResult;
 import org.branchgraph.api.SyncSourceGrpc;
 import org.branchgraph.api.SyncTargetGrpc;
@@ -13,11 +14,13 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Clock;
-import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.JobGate;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.backup.Restorer;
+import org.branchgraph.core.sync.chunk.ChunkFormat;
 import org.branchgraph.core.sync.chunk.Retries;
+import org.branchgraph.core.sync.lineage.Runs;
 import org.branchgraph.core.sync.receive.Bookings;
 import org.branchgraph.core.sync.receive.ChunkInbox;
 import org.branchgraph.core.sync.receive.PartnerReports;
@@ -50,7 +53,7 @@ public final class SyncApi {
       Views views,
       ViewReader reader,
       HeapBudget heap,
-      Gate gate,
+      JobGate gate,
       Runnable sending) {
     SyncSource source = new SyncSource(catalog, clock, router, views, reader, heap);
     // Pins hold disk space, so a reader may not set them.
@@ -79,7 +82,8 @@ public final class SyncApi {
           if (request.getPiecesList().stream().anyMatch(piece -> !piece.getRun().getOfBackup())) {
             sending.run();
           }
-          return gate.pass(deadline, () -> source.cut(request, deadline));
+          return gate.pass(
+              Runs.firstBranch(request), deadline, () -> source.cut(request, deadline));
         });
     registerTarget(api, rpc, catalog, clock, router, views, reader, heap, gate);
     registerUpkeep(api, catalog, clock);
@@ -125,7 +129,7 @@ public final class SyncApi {
       Views views,
       ViewReader reader,
       HeapBudget heap,
-      Gate gate) {
+      JobGate gate) {
     api.serve(
         SyncTargetGrpc.getGetHoldingsMethod(),
         Caller.Role.PARTNER,
@@ -137,6 +141,7 @@ public final class SyncApi {
         (caller, request, deadline) -> {
           String origin = origin(caller, request.getOrigin().getName());
           return gate.pass(
+              List.of(origin, ChunkFormat.firstBranch(request)),
               deadline,
               () ->
                   new ChunkInbox(catalog, clock, router, reader, heap, caller)
@@ -159,6 +164,7 @@ public final class SyncApi {
         (caller, request, deadline) -> {
           String origin = origin(caller, request.getOrigin().getName());
           return gate.pass(
+              request,
               deadline,
               () ->
                   new Settler(catalog, clock, router, views, reader, heap, caller, origin, deadline)

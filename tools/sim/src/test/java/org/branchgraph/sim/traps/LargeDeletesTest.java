@@ -15,7 +15,6 @@ import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.Split;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.Frames;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Staged commits that meet each other, or their own earlier attempts. */
@@ -96,9 +95,6 @@ class LargeDeletesTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "staging pays a fixed sum, whatever it reads",
-      failsWith = "what the budget counted")
   void stagingCountsALargeRecordThatItReads() {
     Stage.playOnce(
         stage -> {

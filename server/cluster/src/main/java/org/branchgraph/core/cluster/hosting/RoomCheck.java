@@ -18,6 +18,7 @@ import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.Headroom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +54,10 @@ public final class RoomCheck {
     }
     List<String> full =
         ask(rpc, needs.keySet()).stream()
-            .filter(room -> room.getSpareBytes() < needs.getOrDefault(room.getNode(), 0.0))
+            .filter(
+                room ->
+                    Headroom.bulkBytes(room.getSpareBytes(), room.getReserveBytes())
+                        < needs.getOrDefault(room.getNode(), 0.0))
             .map(RoomNotice::getNode)
             .toList();
     for (Shard shard : shards) {

@@ -58,7 +58,7 @@ final class ComponentSearch {
 
   /** For a node's large surveys, each of which may take half of the sweeps' memory. */
   static Gate newGate() {
-    return new Gate(2, Integer.MAX_VALUE);
+    return new Gate(2);
   }
 
   static SurveyReport run(

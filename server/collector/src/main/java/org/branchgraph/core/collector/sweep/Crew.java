@@ -49,14 +49,14 @@ final class Crew {
               .collect(Collectors.toSet());
       if (whileBusy == null) {
         whileBusy =
-            gate(Math.max(BUSY_REQUESTS_MIN, poll.answered().size() / BUSY_NODES_PER_REQUEST));
+            new Gate(Math.max(BUSY_REQUESTS_MIN, poll.answered().size() / BUSY_NODES_PER_REQUEST));
       }
       return new Crew(
           branch,
           poll.answered().stream().filter(holders::contains).limit(NODES_MAX).toList(),
           poll.commitsPerSecond() > BackgroundThrottle.QUIET_COMMITS_PER_SECOND
               ? whileBusy
-              : gate(Integer.MAX_VALUE));
+              : new Gate(Integer.MAX_VALUE));
     }
   }
 
@@ -72,11 +72,7 @@ final class Crew {
 
   /** This node does all the work. */
   static Crew alone(BranchAccess branch) {
-    return new Crew(branch, List.of(), gate(Integer.MAX_VALUE));
-  }
-
-  private static Gate gate(int width) {
-    return new Gate(width, Integer.MAX_VALUE);
+    return new Crew(branch, List.of(), new Gate(Integer.MAX_VALUE));
   }
 
   boolean isAlone() {
@@ -101,7 +97,7 @@ final class Crew {
     Collections.shuffle(shuffled, branch.lane().random());
     Map<String, Integer> underWay = new LinkedHashMap<>();
     shuffled.forEach(node -> underWay.put(node, 0));
-    Gate turnsHere = gate(perNode);
+    Gate turnsHere = new Gate(perNode);
     Parallel.forEach(
         branch.lane(),
         requests,

@@ -25,7 +25,7 @@ final class QueryWorkers {
 
   private final Lane lane;
   private final Replicas replicas;
-  private final Gate gate = new Gate(AT_ONCE, Integer.MAX_VALUE);
+  private final Gate gate = new Gate(AT_ONCE);
   private long sampledNanos;
   private long commitsSampled;
   private boolean busy;

@@ -46,7 +46,7 @@ public final class IndexService {
   private final Replicas replicas;
   private final Catalog catalog;
   private final IndexMemory memory;
-  private final Gate builds = new Gate(BUILDS_AT_ONCE, Integer.MAX_VALUE);
+  private final Gate builds = new Gate(BUILDS_AT_ONCE);
   private final Map<Name, PropList> lists = new LinkedHashMap<>();
   private final AtomicBoolean heapIsShort = new AtomicBoolean();
   private long refusalsSeen;

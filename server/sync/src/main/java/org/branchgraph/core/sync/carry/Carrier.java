@@ -28,10 +28,11 @@ import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.JobGate;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.sync.lineage.Runs;
 
 /** Serves one lane's parts of syncs, backups and restores. */
 public final class Carrier {
@@ -56,7 +57,7 @@ public final class Carrier {
   private final Catalog catalog;
   private final HeapBudget heap;
   private final Outside outside;
-  private final Gate gate = new Gate(CALLS_AT_ONCE, CALLS_WAITING);
+  private final JobGate gate;
 
   public Carrier(Api api, Lane lane, Catalog catalog, HeapBudget heap, Outside outside) {
     this.api = api;
@@ -64,6 +65,7 @@ public final class Carrier {
     this.catalog = catalog;
     this.heap = heap;
     this.outside = outside;
+    gate = new JobGate(lane, heap, CALLS_AT_ONCE, CALLS_WAITING);
   }
 
   public void register() {
@@ -72,12 +74,19 @@ public final class Carrier {
         Caller.Role.WRITER,
         (caller, request, deadline) ->
             caller.role() == Caller.Role.ADMIN
-                ? gate.pass(deadline, () -> send(caller, request, deadline))
+                ? gate.pass(
+                    List.of(
+                        request.getPartner(),
+                        request.getPassKey(),
+                        Runs.firstBranch(request.getCut())),
+                    deadline,
+                    () -> send(caller, request, deadline))
                 : obstacle("nodes open connections and files only for an admin's token"));
     api.serve(
         CarrierGrpc.getFetchChunksMethod(),
         Caller.Role.ADMIN,
-        (caller, request, deadline) -> gate.pass(deadline, () -> fetch(caller, request, deadline)));
+        (caller, request, deadline) ->
+            gate.pass(request.getRepository(), deadline, () -> fetch(caller, request, deadline)));
   }
 
   private Carried send(Caller caller, SendChunksRequest request, Deadline deadline) {

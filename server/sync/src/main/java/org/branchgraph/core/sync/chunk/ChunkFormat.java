@@ -17,9 +17,11 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.branchgraph.api.ApplyRequest;
 import org.branchgraph.api.ChunkHead;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.Run;
+import org.branchgraph.api.SourceBranch;
 import org.branchgraph.api.Value;
 import org.branchgraph.core.compare.ApiRanges;
 import org.branchgraph.core.compare.Sum;
@@ -118,6 +120,20 @@ public final class ChunkFormat {
       return chunk;
     } catch (InvalidProtocolBufferException | ZstdException | Failure e) {
       throw damaged(label, e.getMessage());
+    }
+  }
+
+  /** It stands for all of the request's, in a queue. Nothing is checked or copied. */
+  public static SourceBranch firstBranch(ApplyRequest request) {
+    if (request.getChunksCount() == 0 || !ChunkHead.begins(request.getChunks(0))) {
+      return SourceBranch.getDefaultInstance();
+    }
+    CodedInputStream body = request.getChunks(0).substring(ChunkHead.BYTES).newCodedInput();
+    body.enableAliasing(true);
+    try {
+      return Chunk.parseFrom(body).getRun().getBranch();
+    } catch (IOException damaged) {
+      return SourceBranch.getDefaultInstance();
     }
   }
 

@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import org.branchgraph.api.CutRequest;
 import org.branchgraph.api.Descent;
 import org.branchgraph.api.Range;
 import org.branchgraph.api.Run;
@@ -44,6 +45,13 @@ public final class Runs {
   /** Its records have later stamps. */
   public static long since(Run run) {
     return continues(run) ? run.getBaseStamp() : 0;
+  }
+
+  /** It stands for all of the request's, in a queue. */
+  public static SourceBranch firstBranch(CutRequest request) {
+    return request.getPiecesCount() == 0
+        ? SourceBranch.getDefaultInstance()
+        : request.getPieces(0).getRun().getBranch();
   }
 
   public static boolean isNamed(Run run) {
