@@ -182,6 +182,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [revival-tests](measurements/revival-tests.md) | The same for the tests of the second design of `revive` |
 | [libraries](design/libraries.md) | Our code, read against the source of its libraries |
 | [store-in-the-simulation](design/store-in-the-simulation.md) | The real store in the simulation |
+| [job-gates](design/job-gates.md) | Gates that a stuck job cannot block |
 | [whole-test](design/whole-test.md) | Making the whole test runnable |
 
 ## Measurements

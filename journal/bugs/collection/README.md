@@ -5,6 +5,7 @@
 | [absence-rewritten-after-a-restart](absence-rewritten-after-a-restart.md) | A short absence became a day long after a restart |
 | [branch-retention-half-honoured](branch-retention-half-honoured.md) | Dry runs ignored a branch's own retention, and ending it ended open transactions |
 | [dead-node-delays-garbage](dead-node-delays-garbage.md) | A dead node delays all later garbage by 24 hours |
+| [deleted-tags-wait-for-a-silent-node](deleted-tags-wait-for-a-silent-node.md) | Deleted tags were never released while a node was silent |
 | [mark-misses-shared-entities](mark-misses-shared-entities.md) | The mark missed what some forks share |
 | [much-garbage-kills-coordinators](much-garbage-kills-coordinators.md) | Much garbage ran one coordinator after another out of memory |
 | [put-beside-pruning-of-remains](put-beside-pruning-of-remains.md) | A put failed if its id's remains went between two reads |

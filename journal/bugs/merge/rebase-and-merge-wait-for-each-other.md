@@ -11,3 +11,5 @@
 **Cost.** A lane can hold two small merges in memory, where it held one.
 
 **Test.** `RebaseBesideWritersTest.mergesFromItsBranchDoNotHoldItUp`.
+
+**Later.** That second gate is gone: a rebase [queues once](../../design/job-gates.md), before it freezes anything.

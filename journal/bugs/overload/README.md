@@ -48,9 +48,11 @@
 | [resets-of-large-links-end-a-node](resets-of-large-links-end-a-node.md) | Resets of large links ended a node |
 | [straggler-at-the-threshold](straggler-at-the-threshold.md) | A machine that sent late was not relieved while its delay was near the threshold |
 | [strong-frame-cannot-commit](strong-frame-cannot-commit.md) | A strong transaction that had read a large frame could not commit |
+| [stuck-job-keeps-its-place](stuck-job-keeps-its-place.md) | A stuck job held up all others of its kind |
 | [stuck-shard-locks-the-others](stuck-shard-locks-the-others.md) | A stuck shard kept records of other shards locked |
 | [table-crowds-itself-out](table-crowds-itself-out.md) | A table of large entities was refused on an idle node |
 | [tiny-values-exhaust-heap](tiny-values-exhaust-heap.md) | A list of millions of empty maps ended every node |
 | [walk-with-limit-stalls-a-node](walk-with-limit-stalls-a-node.md) | A traversal with a limit stalled its node for 20 s |
+| [watch-decodes-what-it-drops](watch-decodes-what-it-drops.md) | A watch over appends to a long series stalled the cluster |
 | [wide-commit-stops-writes](wide-commit-stops-writes.md) | A wide commit stopped all writes when its gateway died |
 | [wrong-estimate-ends-a-node](wrong-estimate-ends-a-node.md) | Any wrong estimate of memory ended a node |

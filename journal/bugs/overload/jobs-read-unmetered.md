@@ -18,3 +18,5 @@
 | `ChunkInbox.unspool` | A packed chunk, while it waits for memory | To drop it meanwhile. A heap alarm must not give a final error there, which would drop the run |
 
 **Test.** `ExtremeJobsTest.garbageOfEachShapeGoes` sweeps on a small heap, but was not run without the change. `LargeDeletesTest.stagingCountsALargeRecordThatItReads` and `JobMemoryTest.publishingWaitsForMemory` show the first two rows, and are expected to fail. No input is known that makes a node overrun its heap this way.
+
+**Later.** The staging of a large delete and the publishing of a run now pay for the pages that they read. Both of their marked tests pass.

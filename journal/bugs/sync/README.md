@@ -3,6 +3,7 @@
 | Entry | Bug |
 | --- | --- |
 | [apply-of-an-incomplete-set](apply-of-an-incomplete-set.md) | No exit code told a script that a set of files was incomplete |
+| [any-writer-deletes-a-mirror](any-writer-deletes-a-mirror.md) | Any writer could delete a mirror |
 | [backup-hides-a-dead-sync](backup-hides-a-dead-sync.md) | A backup reset the metric that shows a dead sync |
 | [backup-makes-lost-stamp-trusted](backup-makes-lost-stamp-trusted.md) | A backup made a lost stamp trusted again |
 | [busy-node-gives-up-on-repository](busy-node-gives-up-on-repository.md) | A busy node gave up on a repository that it could reach |
@@ -108,6 +109,7 @@
 | [sync-builds-on-revived-copy](sync-builds-on-revived-copy.md) | After a revival on a partner, syncs built on a copy that had lost records |
 | [sync-gives-up-in-a-long-outage](sync-gives-up-in-a-long-outage.md) | A sync gives up if a cluster has no majority for two minutes |
 | [sync-gives-up-under-crashes](sync-gives-up-under-crashes.md) | A sync gives up when two of the partner's nodes crash under one call |
+| [sync-releases-anothers-pins](sync-releases-anothers-pins.md) | One sync released the snapshots of another that still ran |
 | [tag-through-fork-of-mirror](tag-through-fork-of-mirror.md) | A tag on a fork, at an earlier stamp of its mirror, was lost |
 | [take-over-after-a-fork](take-over-after-a-fork.md) | A take-over fails for good if a fork was synced first |
 | [take-over-leaves-a-drill-undisputed](take-over-leaves-a-drill-undisputed.md) | After a direct take-over, a restore by time gave a drill's data |
