@@ -6,17 +6,14 @@
 
 **Cause.** These jobs read on `Account.UNMETERED`, so only their number bounds [what they hold](../../design/outside-the-budget.md).
 
-**Partly fixed.** Collection counts the pages that it holds, in `SpanReading`, and merges count their spools and later steps.
+**Partly fixed.** Collection counts the pages that it holds, in `SpanReading`, and merges count their spools and later steps. A large delete counts its pages on an overdrawing account, and publishing draws for the pages of the entities that span chunks.
 
 **What is left,** by reading. No fix is in yet.
 
 | Place | What it holds | What a fix needs |
 | --- | --- | --- |
-| `LargeDelete` | It pays a fixed 8 MiB, though one record may have 16 | An overdrawing account for its reads |
-| `RunWriter.finish`, `finishWithin` and `erase` | A page for each of up to 16 entities of up to 128 runs | An account for each page. Look-ups must not wait on it, since `Lookups` charges a joint read to one of those who wait for it |
+| `RunWriter.erase`, and the look-ups of `finish` | A page for each run or entity | An account for each page. Look-ups must not wait on it, since `Lookups` charges a joint read to one of those who wait for it |
 | `RunWriter.readBack` | The old values of all that a chunk overwrites, though only the chunk is paid for | To count them as they come |
 | `ChunkInbox.unspool` | A packed chunk, while it waits for memory | To drop it meanwhile. A heap alarm must not give a final error there, which would drop the run |
 
-**Test.** `ExtremeJobsTest.garbageOfEachShapeGoes` sweeps on a small heap, but was not run without the change. `LargeDeletesTest.stagingCountsALargeRecordThatItReads` and `JobMemoryTest.publishingWaitsForMemory` show the first two rows, and are expected to fail. No input is known that makes a node overrun its heap this way.
-
-**Later.** The staging of a large delete and the publishing of a run now pay for the pages that they read. Both of their marked tests pass.
+**Test.** `ExtremeJobsTest.garbageOfEachShapeGoes` sweeps on a small heap, but was not run without the change. `LargeDeletesTest.stagingCountsALargeRecordThatItReads` and `JobMemoryTest.publishingWaitsForMemory` cover large deletes and publishing. What is left has no test.

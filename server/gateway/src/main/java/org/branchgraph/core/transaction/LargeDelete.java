@@ -75,9 +75,8 @@ final class LargeDelete {
 
   private Done stageInTurn() {
     requireOpen();
-    try (Account account = heap.open()) {
-      account.keep(WORKING_BYTES);
-      stage(opened.await(), account);
+    // The transaction holds memory too, so its pages must not wait for any.
+try (Account account = heap.open(); Account pages = heap.openOverdrawing()) { account.keep(WORKING_BYTES); stage(opened.await(), pages);
       return Done.DONE;
     }
   }

@@ -1,5 +1,7 @@
 package org.branchgraph.core.sync.receive;
 
+import java.util.function.Function;
+import org.branchgraph.core.runtime.HeapBudget;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
@@ -173,7 +175,7 @@ final class RunWriter {
     Set<String> cut = cutOwners(receipts);
     if (!isFounding() || !cut.isEmpty()) {
       // Stragglers from earlier runs could bring back versions that pruning has since removed.
-      storeHashes(cut, writer.fence(deadline), deadline);
+      storeHashes(cut, writer.fence(deadline), HeapBudget::open, deadline);
     }
   }
 
@@ -184,8 +186,9 @@ final class RunWriter {
       inner.addAll(
           Sets.difference(cutOwners(stretch), cutOwners(List.of(Stretches.joined(stretch)))));
     }
+    // Its caller may hold an account, for which another would wait.
     storeHashes(
-        inner, writer.settle(inner.stream().map(Keys::header).toList(), deadline), deadline);
+        inner, writer.settle(inner.stream().map(Keys::header).toList(), deadline), HeapBudget::openOverdrawing, deadline);
   }
 
   private static Set<String> cutOwners(Collection<ChunkReceipt> receipts) {
@@ -198,15 +201,15 @@ final class RunWriter {
     return cut;
   }
 
-  private void storeHashes(Set<String> cut, long settled, Deadline deadline) {
+  private void storeHashes(Set<String> cut, long settled, Function<HeapBudget, Account> payer, Deadline deadline) {
     List<VersionTrail.HashStep> steps = new ArrayList<>();
     Parallel.map(
             router.lane(),
             List.copyOf(cut),
             16,
             id -> {
-              try (Account account = reader.layers().heap().open()) {
-                return hashSteps(id, settled, deadline.chargedTo(account));
+              try (Account account = payer.apply(reader.layers().heap())) {
+                return hashSteps(id, settled, account, deadline);
               }
             })
         .forEach(steps::addAll);
@@ -249,10 +252,10 @@ final class RunWriter {
             .formatted(Runs.mirrorName(delivery.getOrigin(), run)));
   }
 
-  private List<VersionTrail.HashStep> hashSteps(String id, long settled, Deadline deadline) {
+  /** Only its pages are charged: a look-up may serve others too, and must not wait for memory. */
+private List<VersionTrail.HashStep> hashSteps(String id, long settled, Account account, Deadline deadline) {
     SortedMap<Long, Sum> amounts = new TreeMap<>();
-    for (Span span = Spans.entity(id, Part.HEADER, Part.OUT); span != null; ) {
-      Page page = readPage(unpublished(settled, Runs.stamp(run)), span, deadline);
+    for (Span span = Spans.entity(id, Part.HEADER, Part.OUT); span != null; ) { Page page = readPage(unpublished(settled, Runs.stamp(run)), span, deadline.chargedTo(account));
       List<Version> ofShort = new ArrayList<>();
       for (VersionTrail trail : VersionTrail.of(Pages.versions(page))) {
         if (LongTrail.isCutShort(trail.versions())) {
