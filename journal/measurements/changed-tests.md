@@ -599,3 +599,6 @@ It also made these changes, which nobody else has read yet.
 | Test | Change | Second reader |
 | --- | --- | --- |
 | `SeveralTablesTest` | It demanded that a named table is never refused, which is what let [a renamed one](../bugs/import/correction-under-a-second-name.md) fork a river. It now allows that one question, only where its model finds no link of the table at the rows' reaches and a row that repeats a stored link. The check of the links is unchanged, and the answer excuses none | None yet |
+## The memory that publishing draws
+
+`JobMemoryTest.publishingWaitsForMemory` was expected to fail, and went on failing after the fix. It created its entity with all props, which makes one record, so no chunk's bound cut the entity and publishing read nothing. The props are now set in a second commit. The assertion is the same. It has had no second reader yet.

@@ -74,7 +74,8 @@ class StuckJobsTest {
           new Site(world, SimSpec.of(4).withLanes(2).withRules(rules -> rules.setBalance(false)));
       site.branch("main").forkMany(List.of("far", "near", "study"), 0);
       int far = site.branch("far").id();
-      for (long position : List.of(Keys.firstPosition(far), Keys.firstPosition(far + 1))) {
+      // In this order its shard has no child, whose log would begin in its journal.
+for (long position : List.of(Keys.firstPosition(far + 1), Keys.firstPosition(far))) {
         if (site.cluster.shardAt(position).getFrom() != position) {
           site.cluster.splitAt(position);
         }
