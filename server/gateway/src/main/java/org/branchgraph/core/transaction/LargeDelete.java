@@ -76,7 +76,10 @@ final class LargeDelete {
   private Done stageInTurn() {
     requireOpen();
     // The transaction holds memory too, so its pages must not wait for any.
-try (Account account = heap.open(); Account pages = heap.openOverdrawing()) { account.keep(WORKING_BYTES); stage(opened.await(), pages);
+    try (Account account = heap.open();
+        Account pages = heap.openOverdrawing()) {
+      account.keep(WORKING_BYTES);
+      stage(opened.await(), pages);
       return Done.DONE;
     }
   }

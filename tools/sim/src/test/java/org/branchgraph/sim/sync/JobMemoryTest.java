@@ -61,8 +61,10 @@ class JobMemoryTest {
         pair -> {
           String text = "x".repeat(1 << 20);
           pair.source.branch("main").write(tx -> tx.create("a", "T", Map.of()));
-// Props that come with a creation are one record, which no chunk's bound cuts.
-pair.source.branch("main").write(tx -> tx.set("a", Map.of("u", text, "v", text, "w", text)));
+          // Props that come with a creation are one record, which no chunk's bound cuts.
+          pair.source
+              .branch("main")
+              .write(tx -> tx.set("a", Map.of("u", text, "v", text, "w", text)));
           var chunks = ApplyRequest.newBuilder().addAllChunks(pair.export(0, 2, "main").chunks());
           Site site = pair.target;
           site.client.call(SyncTargetGrpc.getApplyChunksMethod(), chunks.build());

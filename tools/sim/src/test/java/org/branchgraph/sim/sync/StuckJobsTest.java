@@ -75,7 +75,7 @@ class StuckJobsTest {
       site.branch("main").forkMany(List.of("far", "near", "study"), 0);
       int far = site.branch("far").id();
       // In this order its shard has no child, whose log would begin in its journal.
-for (long position : List.of(Keys.firstPosition(far + 1), Keys.firstPosition(far))) {
+      for (long position : List.of(Keys.firstPosition(far + 1), Keys.firstPosition(far))) {
         if (site.cluster.shardAt(position).getFrom() != position) {
           site.cluster.splitAt(position);
         }

@@ -1,7 +1,5 @@
 package org.branchgraph.core.sync.receive;
 
-import java.util.function.Function;
-import org.branchgraph.core.runtime.HeapBudget;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
@@ -19,6 +17,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.branchgraph.api.Run;
@@ -43,6 +42,7 @@ import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.shard.route.Router;
@@ -188,7 +188,10 @@ final class RunWriter {
     }
     // Its caller may hold an account, for which another would wait.
     storeHashes(
-        inner, writer.settle(inner.stream().map(Keys::header).toList(), deadline), HeapBudget::openOverdrawing, deadline);
+        inner,
+        writer.settle(inner.stream().map(Keys::header).toList(), deadline),
+        HeapBudget::openOverdrawing,
+        deadline);
   }
 
   private static Set<String> cutOwners(Collection<ChunkReceipt> receipts) {
@@ -201,7 +204,8 @@ final class RunWriter {
     return cut;
   }
 
-  private void storeHashes(Set<String> cut, long settled, Function<HeapBudget, Account> payer, Deadline deadline) {
+  private void storeHashes(
+      Set<String> cut, long settled, Function<HeapBudget, Account> payer, Deadline deadline) {
     List<VersionTrail.HashStep> steps = new ArrayList<>();
     Parallel.map(
             router.lane(),
@@ -253,9 +257,12 @@ final class RunWriter {
   }
 
   /** Only its pages are charged: a look-up may serve others too, and must not wait for memory. */
-private List<VersionTrail.HashStep> hashSteps(String id, long settled, Account account, Deadline deadline) {
+  private List<VersionTrail.HashStep> hashSteps(
+      String id, long settled, Account account, Deadline deadline) {
     SortedMap<Long, Sum> amounts = new TreeMap<>();
-    for (Span span = Spans.entity(id, Part.HEADER, Part.OUT); span != null; ) { Page page = readPage(unpublished(settled, Runs.stamp(run)), span, deadline.chargedTo(account));
+    for (Span span = Spans.entity(id, Part.HEADER, Part.OUT); span != null; ) {
+      Page page =
+          readPage(unpublished(settled, Runs.stamp(run)), span, deadline.chargedTo(account));
       List<Version> ofShort = new ArrayList<>();
       for (VersionTrail trail : VersionTrail.of(Pages.versions(page))) {
         if (LongTrail.isCutShort(trail.versions())) {
