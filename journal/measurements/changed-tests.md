@@ -602,3 +602,14 @@ It also made these changes, which nobody else has read yet.
 ## The memory that publishing draws
 
 `JobMemoryTest.publishingWaitsForMemory` was expected to fail, and went on failing after the fix. It created its entity with all props, which makes one record, so no chunk's bound cut the entity and publishing read nothing. The props are now set in a second commit. The assertion is the same. It has had no second reader yet.
+
+## Merges of reused ids, in 0.5.0
+
+Nobody but their author has read these yet.
+
+| Change | Why |
+| --- | --- |
+| `Twins` reverts with `revert_all` | A tag that never saw the log now makes a revert ask for it. `ImportRangeTest` covers that refusal. |
+| `Story`'s twin has the default retention | With 30 s it collected too, once a test let time pass. |
+| The two tests of `ReplaysOverRemainsTest` on ids from before the upgrade run on a cluster of version 1 | A cluster that always had the marks trusts them. Each now also runs after the upgrade, and after a restore. |
+| The test of an old reach that moves at both ends demands an `unsure` conflict and both links | It demanded one link, which no merge can give without dropping unrelated ones. |
