@@ -6,12 +6,21 @@
 
 **Cause.** A gateway learned of splits only from the catalog.
 
-**Fix.** One that meets a split while the catalog is out of reach looks among its own node's replicas (`UnlistedShards`). Only reads are routed by that, and only until the catalog is back.
+**First fix.** One that meets a split while the catalog is out of reach looks among its own node's replicas (`UnlistedShards`). Only reads were routed by that, and only until the catalog is back.
 
-**Still open.** A node that holds no replica of the child cannot find it, and commits on the child wait for the catalog. Both need the catalog to be lost in the moment between a split and its row. `UnlistedSplitTest` shows the commits, and is marked.
-
-Routing commits as reads are routed would be unsafe. Other shards settle a prepare by asking its participants, so one that cannot find the child would keep its locks, and the stall would spread. A fix would have prepares carry their participants' members, and resolving follow splits without the catalog.
+A node without a replica of the child could still not find it, and commits on the child waited for the catalog. To route commits as reads were routed would not have been enough. Other shards settle a prepare by asking its participants, so one that cannot find the child would keep its locks, and the stall would spread.
 
 **Tried, and taken out.** I routed only commits of a single shard that way, since they have no prepares. The marked test then passed. But `resolve` of such a commit ended in `OutcomeUnknown`, because it still asks the parent, and a commit that also touched a second shard was refused as before. So a clean refusal had become a commit whose outcome a client could not learn until the catalog was back, and only nodes with a replica of the child gained anything.
 
-**Test.** `PartitionReadsTest.aNodeThatIsCutOffReadsAShardWhoseSplitItsCatalogHasMissed`.
+**Second fix.** The router's whole map now has the child, so reads, commits, barriers and `resolve` all follow it, and the special case for reads is gone. The order to split, which is in the catalog before the split happens, names the child and its members. That is used in two ways:
+
+- A gateway that meets a split asks each planned child for its state, and puts the answer in its map. The plan alone would not do. It does not say whether the split has happened, and it has the parent's birth stamp, by which `log` would leave out what was committed before the split.
+- A shard that must settle a prepare with an unknown participant takes the members from the plan. It needs no proof, since a child that does not exist does not answer.
+
+Whatever goes by the catalog's copy instead is as safe as before: to it, a child that takes commits before it is listed looks like a listed one that its copy has missed.
+
+**Cost.** One more read of a field for each use of the map. No message or format is new, so it does not wait for a cluster version.
+
+**What is left.** A node whose copy lacks even the order, and that holds no replica of the child, refuses as before. Beyond the first 32 nodes a copy trails by 0.3 s or more, so there that is likely. If such a node leads another participant, and the gateway dies before the child has its prepare, that prepare waits for the catalog. The same holds for any shard that a node's copy lacks.
+
+**Test.** `PartitionReadsTest.aNodeThatIsCutOffReadsAShardWhoseSplitItsCatalogHasMissed`, and `UnlistedSplitTest`.

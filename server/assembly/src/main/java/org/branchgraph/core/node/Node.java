@@ -17,6 +17,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.RevivalLog;
+import org.branchgraph.core.cluster.GroupChanges;
 import org.branchgraph.core.cluster.Membership;
 import org.branchgraph.core.cluster.NodeParts;
 import org.branchgraph.core.cluster.NodeRoster;
@@ -107,7 +108,7 @@ public final class Node {
     Lane lane = rpc.lane();
     membership.vitals().watch(lane.failingJobs());
     Catalog access = catalog.on(lane);
-    Router router = new Router(rpc, access, peers);
+    Router router = new Router(rpc, access, peers, GroupChanges::plannedShards);
     Sites sites = new Sites(rpc, router, () -> images.readerOn(lane), heap.heapBytes());
     Gateway gateway =
         new Gateway(

@@ -5,6 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
@@ -100,6 +101,14 @@ public final class GroupChanges {
     return view.rows(TABLE, "").values().stream().anyMatch(each -> each.getChild() == child);
   }
 
+  /** The shards that the splits under way make, whether they have yet or not. */
+  public static List<Shard> plannedShards(CatalogView view) {
+    return view.rows(TABLE, "").values().stream()
+        .filter(change -> change.getChild() != 0)
+        .map(split -> childOf(PlacedGroups.require(view, split.getGroup()), split))
+        .toList();
+  }
+
   /** No incarnation is below the last revival's number, so none is that of a lost history. */
   public static Member newMember(Catalog.Update update, String address, long revival) {
     NodeRow node = NodeRoster.row(update, address);
@@ -133,7 +142,7 @@ public final class GroupChanges {
 
   /** Records that the next step of the change is done, unless it was recorded or cancelled. */
   public static void advance(Catalog.Update update, Change change, long now) {
-    if (!change.equals(of(update, change.getGroup()))) {
+    if (!Objects.equals(change, of(update, change.getGroup()))) {
       return;
     }
     Shard group = PlacedGroups.require(update, change.getGroup());

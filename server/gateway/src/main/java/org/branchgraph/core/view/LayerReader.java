@@ -85,7 +85,7 @@ public final class LayerReader {
       int limit,
       boolean content,
       Deadline deadline) {
-    int shard = router.shardToRead(router.map(), spans.getFirst().position(layer));
+    int shard = router.map().shardAt(spans.getFirst().position(layer)).getId();
     Replica replica = content ? null : router.replicaHere(shard);
     LayerPages found =
         replica == null ? null : replica.reads().get(layer, stamp, recent, spans, limit);
@@ -193,7 +193,7 @@ public final class LayerReader {
   private LayerPages spread(
       CatalogView map, int layer, List<Span> spans, Call call, Payer payer, boolean content) {
     Fiber.giveWayIfDue();
-    int first = router.shardToRead(map, spans.getFirst().position(layer));
+    int first = map.shardAt(spans.getFirst().position(layer)).getId();
     Map<Integer, List<Integer>> parts = partsBeyond(first, map, layer, spans);
     int shards = Math.max(1, parts.size());
     int wanted = payer.room(shards);
@@ -226,7 +226,7 @@ public final class LayerReader {
       int first, CatalogView map, int layer, List<Span> spans) {
     int together = 1;
     while (together < spans.size()
-        && router.shardToRead(map, spans.get(together).position(layer)) == first) {
+        && map.shardAt(spans.get(together).position(layer)).getId() == first) {
       together++;
     }
     if (together == spans.size()) {
@@ -234,7 +234,7 @@ public final class LayerReader {
     }
     Map<Integer, List<Integer>> indexesByShard = new LinkedHashMap<>();
     for (int i = 0; i < spans.size(); i++) {
-      int shard = router.shardToRead(map, spans.get(i).position(layer));
+      int shard = map.shardAt(spans.get(i).position(layer)).getId();
       indexesByShard.computeIfAbsent(shard, unused -> new ArrayList<>()).add(i);
     }
     return indexesByShard;

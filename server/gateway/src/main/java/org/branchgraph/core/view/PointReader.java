@@ -70,7 +70,7 @@ final class PointReader {
   }
 
   private int shardOf(Layer layer, Span span) {
-    return router.shardToRead(router.map(), span.position(layer.id()));
+    return router.map().shardAt(span.position(layer.id())).getId();
   }
 
   private Promise<PointAnswer> fromShard(

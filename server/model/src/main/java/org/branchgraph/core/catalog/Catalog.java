@@ -1,6 +1,7 @@
 package org.branchgraph.core.catalog;
 
 import com.google.protobuf.MessageLite;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.branchgraph.core.runtime.Deadline;
@@ -11,6 +12,9 @@ import org.branchgraph.core.runtime.Failure;
 public interface Catalog {
   /** This node's copy, which may lag. Never waits. */
   CatalogView view();
+
+  /** As {@link #view}, as if it had those rows too. Only for finding shards. */
+  CatalogView viewWith(List<Shard> rows);
 
   /** Whether this node has heard from the catalog within the last few seconds. Never waits. */
   boolean isInReach();

@@ -3,6 +3,7 @@ package org.branchgraph.core.catalog;
 import static org.branchgraph.core.runtime.Done.DONE;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import java.util.List;
 import java.util.function.Function;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
@@ -13,6 +14,22 @@ record LaneCatalog(Lane lane, Lane control, CatalogService service) implements C
   @Override
   public CatalogView view() {
     return service.view();
+  }
+
+  @Override
+  public CatalogView viewWith(List<Shard> rows) {
+    Edition copy = service.edition();
+    return copy.with(
+        copy.version(),
+        rows.stream()
+            .map(
+                row ->
+                    RowChange.newBuilder()
+                        .setPath(CatalogTable.SHARDS.path(Integer.toString(row.getId())))
+                        .setValue(row.toByteString())
+                        .setVersion(copy.version())
+                        .build())
+            .toList());
   }
 
   @Override

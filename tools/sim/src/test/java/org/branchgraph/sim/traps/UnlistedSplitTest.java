@@ -8,19 +8,81 @@ import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.SplitRequest;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.shard.AdminCommand;
+import org.branchgraph.core.shard.ReplicaStatus;
+import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.SimBranch;
-import org.branchgraph.testing.KnownIssue;
+import org.branchgraph.sim.client.SimTransaction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The catalog loses its majority after a shard has split, and before the child has a row. */
 class UnlistedSplitTest {
   @Test
-  @KnownIssue(
-      cause = "commits, their outcomes and their recovery find shards only in the catalog",
-      failsWith = "the commit could not be sent in time")
   void theChildTakesCommitsWhileTheCatalogIsLost() {
     Stage.playOnce(stage -> write(splitAndLoseTheCatalog(stage), stage.left));
+  }
+
+  @Test
+  void aNodeWithoutAReplicaCommitsReadsAndResolvesThere() {
+    Stage.play(
+        stage -> {
+          SimBranch main = stage.cluster.client(addSpare(stage)).branch(stage.main);
+          SimTransaction earlier = main.weak();
+          earlier.set(stage.left, Map.of("level", 1));
+          long beforeTheSplit = earlier.commit();
+          splitAndLoseTheCatalog(stage);
+
+          assertThat(earlier.resolve()).isEqualTo(beforeTheSplit);
+          SimTransaction both = main.strong();
+          assertThat(both.number(stage.left, "level")).isEqualTo(1);
+          setBoth(stage, both, 2);
+          long stamp = both.commit();
+
+          assertThat(both.resolve()).isEqualTo(stamp);
+          assertThat(levels(stage, main.weakAfter(stamp))).containsExactly(2L, 2L);
+          assertThat(main.strong().scan()).hasSize(3);
+          stage.cluster.replication().releaseAll();
+          stage.cluster.awaitHealthy();
+          assertThat(levels(stage, stage.main.at(stamp))).containsExactly(2L, 2L);
+          assertThat(levels(stage, stage.main.fork("later").strong())).containsExactly(2L, 2L);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anotherShardSettlesACommitWithTheChildWhoseGatewayIsLost(boolean childPrepares) {
+    Stage.play(
+        stage -> {
+          SimNode gateway = addSpare(stage);
+          SimBranch main = stage.cluster.client(gateway).withTimeout(5000).branch(stage.main);
+          splitAndLoseTheCatalog(stage);
+          main.write(tx -> setBoth(stage, tx, 1));
+          stage.world.sleep(100);
+          int child = stage.cluster.replication().groups().stream().max(Integer::compare).get();
+          stage.drop(3, ShardCalls.DECIDE, child);
+          stage.drop(3, ShardCalls.DECIDE, stage.rightShard);
+          if (!childPrepares) {
+            stage.drop(3, ShardCalls.COMMIT, child);
+          }
+          SimTransaction lost = main.weak();
+          setBoth(stage, lost, 2);
+          stage.attempt(lost::commit);
+          stage.world.sleep(100);
+          gateway.crash();
+
+          // Before any read, which would show that shard's node where the child is.
+          stage.world.sleep(10_000);
+          long later = stage.node(2).gateway().clock().now();
+          AdminCommand close = AdminCommand.newBuilder().setClose(later).build();
+          var status = (ReplicaStatus) stage.adminCommand(stage.rightShard, close, 5000).await();
+          assertThat(status.getSafe()).as("the safe stamp").isGreaterThanOrEqualTo(later);
+          long level = childPrepares ? 2 : 1;
+          assertThat(stage.via(1).strong().number(stage.right, "level")).isEqualTo(level);
+          assertThat(levels(stage, stage.via(2).strong())).containsExactly(level, level);
+        });
   }
 
   @Test
@@ -36,6 +98,21 @@ class UnlistedSplitTest {
 
           write(main, stage.left);
         });
+  }
+
+  private static SimNode addSpare(Stage stage) {
+    SimNode spare = stage.cluster.addNode();
+    stage.world.await("the spare", 60_000, spare::isReady);
+    stage.world.sleep(3000);
+    return spare;
+  }
+
+  private static void setBoth(Stage stage, SimTransaction tx, int level) {
+    List.of(stage.left, stage.right).forEach(id -> tx.set(id, Map.of("level", level)));
+  }
+
+  private static List<Long> levels(Stage stage, SimTransaction tx) {
+    return List.of(tx.number(stage.left, "level"), tx.number(stage.right, "level"));
   }
 
   private static void write(SimBranch branch, String id) {

@@ -79,7 +79,7 @@ public final class Fallbacks {
    */
   Offer offerFor(int layer, List<Span> spans, long recent, Deadline deadline) {
     Set<Integer> needed = new LinkedHashSet<>();
-    spans.forEach(span -> needed.add(router.shardToRead(catalog.view(), span.position(layer))));
+    spans.forEach(span -> needed.add(router.map().shardAt(span.position(layer)).getId()));
     List<Promise<Poll>> required = needed.stream().map(this::poll).toList();
     List<Promise<Poll>> sampled =
         new ArrayList<>(pollAll(catalog.view().firstShardsOf(layer, SHARDS_SAMPLED)));

@@ -3,27 +3,24 @@ package org.branchgraph.core.shard.route;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
-import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.Shard;
 
 /** The nodes that the catalog lists for each shard, or else those that founded it. One lane's. */
 final class Members {
   private record Listing(Shard row, List<Peer> peers) {}
 
-  private final Catalog catalog;
   private final UnlistedShards unlisted;
   private final Peers peers;
   private final Int2ObjectMap<Listing> listings = new Int2ObjectOpenHashMap<>();
 
-  Members(Catalog catalog, UnlistedShards unlisted, Peers peers) {
-    this.catalog = catalog;
+  Members(UnlistedShards unlisted, Peers peers) {
     this.unlisted = unlisted;
     this.peers = peers;
   }
 
   /** The preferred leader is first. */
   List<Peer> of(int shard) {
-    Shard row = catalog.view().shard(shard) instanceof Shard it ? it : unlisted.withId(shard);
+    Shard row = unlisted.withId(shard);
     if (row == null) {
       return List.of();
     }

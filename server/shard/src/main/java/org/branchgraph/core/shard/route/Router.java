@@ -27,6 +27,7 @@ import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.ReplicaStatus;
 import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.StatusRequest;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one lane's calls to the right replicas, through elections, moves and splits. */
@@ -74,13 +75,17 @@ public final class Router {
   private final AtomicLong remoteReads = new AtomicLong();
   private IntFunction<@Nullable Replica> replicas = shard -> null;
 
-  public Router(Rpc rpc, Catalog catalog, Peers peers) {
+  /**
+   * @param plannedShards gives the children of the splits that are under way
+   */
+  public Router(
+      Rpc rpc, Catalog catalog, Peers peers, Function<CatalogView, List<Shard>> plannedShards) {
     this.rpc = rpc;
     this.catalog = catalog;
     this.peers = peers;
     lane = rpc.lane();
-    unlisted = new UnlistedShards(lane, catalog);
-    members = new Members(catalog, unlisted, peers);
+    unlisted = new UnlistedShards(lane, catalog, plannedShards, this::askAnyReplica);
+    members = new Members(unlisted, peers);
     waiting = new WaitingRoom(lane, this::whyStillWaiting);
     feedback = new Feedback(lane, peers, members, waiting);
     search = new LeaderSearch(rpc, catalog, peers, members, feedback, waiting);
@@ -118,29 +123,34 @@ public final class Router {
     unlisted.findAmong(onNode);
   }
 
+  /** This node's copy of the catalog. While that is not fed, it has the later splits too. */
   public CatalogView map() {
-    return catalog.view();
-  }
-
-  /** As the map says, unless the catalog is out of reach and this node knows of a later split. */
-  public int shardToRead(CatalogView map, long position) {
-    return unlisted.holderOf(position, map.shardAt(position)).getId();
+    return unlisted.map();
   }
 
   /** Runs the work with the shard map, and again with a newer one if it meets a split. */
   public <T> T routed(Deadline deadline, Function<CatalogView, T> work) {
     for (int tries = 0; ; tries++) {
+      CatalogView map = map();
       try {
-        return work.apply(catalog.view());
+        return work.apply(map);
       } catch (Failure failure) {
         if (failure.kind() != WRONG_SHARD) {
           throw failure;
         }
         deadline.backOff(tries, failure);
         unlisted.search(deadline);
-        catalog.refreshIfReachable(deadline.within(FIRST_TRY_MILLIS));
+        if (catalog.isInReach() || map().shards().size() == map.shards().size()) {
+          catalog.refreshIfReachable(deadline.within(FIRST_TRY_MILLIS));
+        }
       }
     }
+  }
+
+  private Promise<ReplicaStatus> askAnyReplica(int shard) {
+    StatusRequest request = StatusRequest.getDefaultInstance();
+    Deadline deadline = lane.deadline(FIRST_TRY_MILLIS);
+    return startReplicaCall(shard, ShardCalls.STATUS, request, deadline, Patience.HEDGED);
   }
 
   /** For {@link #routed}: the shard that answered holds all of the layer that it was taken to. */

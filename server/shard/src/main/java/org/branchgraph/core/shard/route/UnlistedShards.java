@@ -1,30 +1,48 @@
 package org.branchgraph.core.shard.route;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.runtime.Batcher;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.ReplicaStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The shards that this node has seen split off, and that its copy of the catalog lacks. A split is
- * logged before it is listed, so a node that loses the catalog in between can find them only here.
+ * The shards that have been split off, and that this node's copy of the catalog lacks. A split is
+ * logged before it is listed, so a node that loses the catalog in between must find them itself:
+ * among its own replicas, and by asking the children that its copy has planned.
  */
 final class UnlistedShards {
+  private final Lane lane;
   private final Catalog catalog;
+  private final Function<CatalogView, List<Shard>> planned;
+  private final IntFunction<Promise<ReplicaStatus>> askReplica;
   private final Batcher<Done, Done> searches;
-  private final TreeMap<Long, Shard> byStart = new TreeMap<>();
   private Supplier<List<Shard>> stored = List::of;
+  private volatile @Nullable CatalogView found;
 
-  UnlistedShards(Lane lane, Catalog catalog) {
+  UnlistedShards(
+      Lane lane,
+      Catalog catalog,
+      Function<CatalogView, List<Shard>> planned,
+      IntFunction<Promise<ReplicaStatus>> askReplica) {
+    this.lane = lane;
     this.catalog = catalog;
-    searches = new Batcher<>(lane, unused -> note(lane.offload(stored).await()));
+    this.planned = planned;
+    this.askReplica = askReplica;
+    searches = new Batcher<>(lane, unused -> find());
   }
 
   /** The supplier runs on a worker. */
@@ -39,27 +57,64 @@ final class UnlistedShards {
     }
   }
 
-  /** The one that has taken the position from the listed shard, or else that shard. */
-  Shard holderOf(long position, Shard listed) {
-    Map.Entry<Long, Shard> nearest = current().floorEntry(position);
-    return nearest != null && nearest.getKey() > listed.getFrom() ? nearest.getValue() : listed;
-  }
-
-  @Nullable Shard withId(int id) {
-    return current().values().stream().filter(each -> each.getId() == id).findAny().orElse(null);
-  }
-
-  private TreeMap<Long, Shard> current() {
-    if (!byStart.isEmpty() && catalog.isInReach()) {
-      byStart.clear();
+  /** This node's copy, with the shards that were found since it last heard from the catalog. */
+  CatalogView map() {
+    CatalogView copy = catalog.view();
+    CatalogView last = found;
+    if (last == null) {
+      return copy;
+    } else if (last.version() == copy.version() && !catalog.isInReach()) {
+      return last;
     }
-    return byStart;
+    found = null;
+    return copy;
   }
 
-  private Done note(List<Shard> shards) {
-    shards.stream()
-        .filter(each -> catalog.view().shard(each.getId()) == null)
-        .forEach(each -> byStart.put(each.getFrom(), each));
+  /** Also knows a child that is only planned, which a prepare may name as a participant. */
+  @Nullable Shard withId(int id) {
+    CatalogView map = map();
+    return map.shard(id) instanceof Shard row
+        ? row
+        : planned.apply(map).stream().filter(child -> child.getId() == id).findAny().orElse(null);
+  }
+
+  private Done find() {
+    List<Shard> shards = new ArrayList<>(lane.offload(stored).await());
+    CatalogView known = map();
+    // A plan does not say whether the split has happened, nor at which stamp.
+    List<Promise<ReplicaStatus>> answers =
+        planned.apply(catalog.view()).stream()
+            .map(Shard::getId)
+            .filter(id -> known.shard(id) == null)
+            .filter(id -> shards.stream().noneMatch(here -> here.getId() == id))
+            .map(askReplica::apply)
+            .toList();
+    for (Promise<ReplicaStatus> answer : answers) {
+      if (answer.settle() == null) {
+        shards.add(answer.await().getShard());
+      }
+    }
+    shards.addAll(map().shards());
+    CatalogView copy = catalog.view();
+    List<Shard> rows = rowsAfterSplits(copy, shards);
+    found = rows.isEmpty() ? null : catalog.viewWith(rows);
     return Done.DONE;
+  }
+
+  /** Each unlisted shard takes all positions from its first on, from the one that had them. */
+  private static List<Shard> rowsAfterSplits(CatalogView copy, List<Shard> shards) {
+    NavigableMap<Long, Shard> byStart = new TreeMap<>();
+    copy.shards().forEach(row -> byStart.put(row.getFrom(), row));
+    for (Shard child : shards) {
+      var before = byStart.floorEntry(child.getFrom());
+      if (copy.shard(child.getId()) == null
+          && before != null
+          && before.getKey() < child.getFrom()
+          && child.getFrom() < before.getValue().getTo()) {
+        byStart.put(child.getFrom(), child.toBuilder().setTo(before.getValue().getTo()).build());
+        byStart.put(before.getKey(), before.getValue().toBuilder().setTo(child.getFrom()).build());
+      }
+    }
+    return byStart.values().stream().filter(row -> !Objects.equals(row, copy.shard(row.getId()))).toList();
   }
 }
