@@ -27,7 +27,7 @@ public final class Standing {
   private static final long LEASE_MILLIS = 3000;
   private static final long ROUND_MILLIS = 500;
 
-  private record Exclusion(String reason, Deadline end) {}
+  private record Exclusion(String reason, Deadline end, BooleanSupplier isRefuted) {}
 
   private final Lane lane;
   private final String self;
@@ -69,10 +69,14 @@ public final class Standing {
 
   /** The cluster goes on without this node, or may yet. */
   public void exclude(String reason, long millis) {
+    exclude(reason, millis, () -> false);
+  }
+
+  public void exclude(String reason, long millis, BooleanSupplier isRefuted) {
     if (exclusion == null) {
       LOG.warn("Turning clients away: {}", reason);
     }
-    exclusion = new Exclusion(reason, lane.deadline(millis));
+    exclusion = new Exclusion(reason, lane.deadline(millis), isRefuted);
     startRounds();
   }
 
@@ -97,7 +101,8 @@ public final class Standing {
 
   private void runRounds() {
     while (isRetiring() || exclusion != null) {
-      if (exclusion instanceof Exclusion current && current.end().passed()) {
+      if (exclusion instanceof Exclusion current
+          && (current.end().passed() || current.isRefuted().getAsBoolean())) {
         exclusion = null;
       }
       updateLease();

@@ -274,7 +274,10 @@ public final class Rejoining implements Identity {
       standing.exclude(
           "all nodes of this host have retired, so its key is shut out; to take this node back, run"
               + " `branchgraph retire NODE --cancel`",
-          EXCLUSION_MILLIS);
+          EXCLUSION_MILLIS,
+          () ->
+              catalog.view().version() > notice.getCatalogVersion()
+                  && !RetiredKeys.in(catalog.view()).contains(notice.getShutOut()));
     }
   }
 
