@@ -1,6 +1,6 @@
 # A node over half full cannot refill beside its set-aside data
 
-**Still open. Found by** a model, reading the code. I then showed it on real processes: a node with 470 MiB on a disk of 900 MiB lost its `CURRENT`, and two minutes later three shards still had no room.
+**A stated limit. Found by** a model, reading the code. I then showed it on real processes: a node with 470 MiB on a disk of 900 MiB lost its `CURRENT`, and two minutes later three shards still had no room.
 
 **Cause.** Only an operator deletes `set-aside-*`, since nothing says whether it holds a last copy.
 
@@ -10,6 +10,6 @@ I had reasoned that a majority then holds all that any member acknowledged. Anot
 
 **What a fix needs.** Evidence for each group that the live log contains the old one's last committed entry. The old log may be what is damaged, and terms and indexes repeat after a cold copy, so they are not enough.
 
-**Test.** `CopiesWithoutRoomTest.distrustedDataMakesWayForTheRefill`, marked as expected to fail.
+**Test.** `CopiesWithoutRoomTest.distrustedDataIsKeptThoughTheRefillHasNoRoomBesideIt` demands that the data stays, that `status` says why the node waits, and that it refills once it has room.
 
 **Considered since, and not built.** The note could also carry the clock's era, which a return to a cold copy changes. But a peer that [resumes with its memory](resumed-with-memory.md), or goes on after `retire --lost`, drops commits within one era, and the set-aside data may then be their last copy. Deleting it would again trade a stall that `status` explains for a loss.

@@ -20,7 +20,6 @@ import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.world.World;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class CopiesWithoutRoomTest {
@@ -166,10 +165,7 @@ class CopiesWithoutRoomTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "nothing shows that the cluster holds all that the distrusted data holds",
-      failsWith = "in vain for: room")
-  void distrustedDataMakesWayForTheRefill() {
+  void distrustedDataIsKeptThoughTheRefillHasNoRoomBesideIt() {
     Seeds.run(
         4,
         world -> {
@@ -180,10 +176,21 @@ class CopiesWithoutRoomTest {
           node.host().folder().setUsableBytes(10);
           node.start();
 
-          world.await("room", 30_000, () -> !node.host().setAside().holdsDistrustedData());
+          world.await(
+              "`status` to say why",
+              30_000,
+              () ->
+                  cluster.status().getProblemsList().stream()
+                      .anyMatch(problem -> problem.contains("no room") && problem.contains("n2")));
+          world.sleep(60_000);
+          create(cluster.client().branch("main"), "later", 1);
+          assertThat(node.host().setAside().holdsDistrustedData()).isTrue();
+          assertThat(cluster.status().getHealthy()).isFalse();
+
           node.host().folder().setUsableBytes(Long.MAX_VALUE);
 
-          awaitSettled(cluster, status -> true);
+          awaitSettled(cluster, status -> node(status, "n2").getReplicas() > 0);
+          assertThat(entities(cluster.client(node).branch("main"))).isEqualTo(202);
         });
   }
 

@@ -1,26 +1,69 @@
 package org.branchgraph.sim.control;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Work that waits, although a majority of its shards' replicas runs. */
 class StallsTest {
   @Test
-  @KnownIssue(cause = "a boot looks like a rollback", failsWith = "in vain for: a leader")
-  void aShardGoesOnAfterABootWhileAnotherVoterIsDown() {
+  void afterABootAShardWaitsForAVoterThatRunsWithoutItsReplica() {
     Seeds.run(
-        1,
+        2,
         world -> {
           SimCluster cluster = Outages.filled(world, 3);
-          cluster.node(2).crash();
+          SimNode joiner = Outages.addSpare(cluster);
+          world.sleep(3000);
+          joiner.host().store().flush();
+          Runnable goBack = joiner.host().backUp();
+          Checks.move(cluster, CatalogMachine.GROUP, "n2", joiner.name());
+          cluster.nodes().forEach(node -> node.host().store().flush());
+          cluster.nodes().forEach(SimNode::cutPower);
+          goBack.run();
+          cluster.nodes().forEach(SimNode::start);
+          assertWaitsFor(joiner, cluster, CatalogMachine.GROUP);
+
+          cluster.declareLost(joiner);
+
+          cluster.awaitHealthy();
+          assertThat(Checks.entities(cluster.client().branch("main"))).isEqualTo(31);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void afterABootAShardWaitsUntilAVoterThatIsDownStartsOrIsDeclaredLost(boolean starts) {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = Outages.filled(world, 3);
+          SimNode down = cluster.node(2);
+          down.crash();
           cluster.node(1).cutPower();
           world.sleep(10_000);
           cluster.node(1).start();
+          assertWaitsFor(down, cluster, 1);
+
+          if (starts) {
+            down.start();
+          } else {
+            cluster.declareLost(down);
+          }
+
           world.await("a leader", 60_000, () -> cluster.replication().leaderOf(1) != null);
         });
+  }
+
+  private static void assertWaitsFor(SimNode voter, SimCluster cluster, int group) {
+    cluster.world().sleep(60_000);
+    assertThat(cluster.replication().leaderOf(group)).as("the leader").isNull();
+    assertThat(cluster.waitsFor(voter)).as("whether `status` names the voter").isTrue();
   }
 
   @Test
