@@ -71,6 +71,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | --- | --- |
 | [consensus](design/consensus.md) | Replacing the Raft library by a step function |
 | [checking-consensus](design/checking-consensus.md) | Simulation, exhaustive search and planted bugs for that consensus |
+| [joint-consensus](design/joint-consensus.md) | How one voter replaces another, so that a group never has only two |
 | [vouching](design/vouching.md) | How a member may vote after a start, and how members change |
 | [old-disks](design/old-disks.md) | Noticing a disk that was restored from an old copy |
 | [boots](design/boots.md) | Waiting for every voter after a boot |

@@ -613,3 +613,13 @@ Nobody but their author has read these yet.
 | `Story`'s twin has the default retention | With 30 s it collected too, once a test let time pass. |
 | The two tests of `ReplaysOverRemainsTest` on ids from before the upgrade run on a cluster of version 1 | A cluster that always had the marks trusts them. Each now also runs after the upgrade, and after a restore. |
 | The test of an old reach that moves at both ends demands an `unsure` conflict and both links | It demanded one link, which no merge can give without dropping unrelated ones. |
+# Tests that changed with joint consensus
+
+No second model has read these yet.
+
+| Test | Change |
+| --- | --- |
+| `Group` and `Chain`, under `SimReplicationTest`, `OldDiskTest` and `ChangesOfVotersTest` | Half of their additions are now replacements, which stay joint until a later change. So each seed plays another history |
+| `SimReplicationTest.aHealthyMajorityGoesOnThoughAllOtherFaultsStay` | It heals a least quorum, where it healed half of the voters and one more. That is the same set unless the voters are joint. Seed 24 had failed with three of five joint voters, who need not be a majority of either four |
+| `MissedChangesTest.soItDoesThoughItsLeaverWasDown` | It looks for the repair every 10 ms. It looked every 2 s, and on 2 of 30 seeds missed a repair of 1.6 s altogether |
+| `StallsTest`, `CopiesWithoutRoomTest` | Their two marked tests demanded what P1 forbids. They now demand the wait, the words of `status`, and the way out |

@@ -11,6 +11,7 @@
 | [restart-deadlock](restart-deadlock.md) | A node that restarted could hang before it served |
 | [resumed-shard-goes-unheard](resumed-shard-goes-unheard.md) | After a full stop, weak reads were refused and then stale although every shard ran |
 | [skipped-split](skipped-split.md) | A parent's snapshot erased the second copy of its child |
+| [taken-back-and-shut-out](taken-back-and-shut-out.md) | A node that had been taken back turned its clients away for 30 s |
 | [split-just-before-a-cut](split-just-before-a-cut.md) | A node that was cut off just after a split served no reads of the new shard |
-| [two-voters-in-a-move](two-voters-in-a-move.md) | One lost disk stopped a shard that was being moved (open) |
+| [two-voters-in-a-move](two-voters-in-a-move.md) | One lost disk stopped a shard that was being moved |
 | [unknown-upkeep-skipped](unknown-upkeep-skipped.md) | A replica skipped an admin command that it did not know |

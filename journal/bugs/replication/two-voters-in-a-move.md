@@ -1,4 +1,4 @@
-# One lost disk stopped a shard that was being moved (open)
+# One lost disk stopped a shard that was being moved
 
 **Found by** the campaign.
 
@@ -9,8 +9,10 @@
 **Tried, and taken back.** The leaver went first only if the catalog had it as lost, or its node as absent. Any other stayed a voter until the joiner was one, and the staged case passed.
 But seed 32 of `ChangesOfVotersTest.aMemberThatMadeWayForAJoinerWhichWasThenLostVotesAgain` then failed: with a silent leaver and a lost joiner, two of four voters are no majority.
 
-**Still open.** Either order has one such case. A joint consensus would have none, and was not built.
+**Fix.** Either order has one such case, so from cluster version 3 a move goes through [joint voters](../../design/joint-consensus.md), which has none. A cluster whose upgrade is not finished keeps the former order.
 
-**Test.** `MissedChangesTest.aMoveOutlastsALostDiskThoughItsLeaverWasSilentForAMoment` and the next, both marked as expected to fail.
+**Cost.** In a repair, the dead member counts among the former voters for one more commit of the catalog.
 
-**The open case in the campaign.** Seed 24 failed once, on a tree that had this fix. By its log, a repair of shard 3 replaced an absent node, the leader's disk was wiped half a second after the joiner had caught up, and the shard never had a leader again. Its voters were not looked at.
+**Test.** `MissedChangesTest.aMoveOutlastsALostDiskThoughItsLeaverWasSilentForAMoment` and the next, which failed before, and `ReplacementTest`.
+
+**The other case in the campaign.** Seed 24 failed once, on a tree that had the order which was taken back. By its log, a repair of shard 3 replaced an absent node, the leader's disk was wiped half a second after the joiner had caught up, and the shard never had a leader again. Its voters were not looked at.

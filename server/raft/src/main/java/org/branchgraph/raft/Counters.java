@@ -121,7 +121,7 @@ final class Counters {
   }
 
   private List<Member> others() {
-    return entries.votersAt(entries.lastIndex()).stream()
+    return entries.votersAt(entries.lastIndex()).all().stream()
         .filter(voter -> !voter.equals(self))
         .toList();
   }

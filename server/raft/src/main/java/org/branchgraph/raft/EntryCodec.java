@@ -23,7 +23,11 @@ final class EntryCodec {
     if (entry.getVotersCount() > 0) {
       type = CONFIGURATION;
       List<String> voters = MemberNames.of(entry.getVotersList());
-      body = Configuration.newBuilder().addAllVoters(voters).build().toByteString();
+      Configuration.Builder stored = Configuration.newBuilder().addAllVoters(voters);
+      if (entry.hasReplacement()) {
+        stored.setReplacement(entry.getReplacement());
+      }
+      body = stored.build().toByteString();
     }
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
     header.putLong(index).putLong(entry.getTerm()).put(type).flip();
@@ -44,8 +48,11 @@ final class EntryCodec {
     boolean configuration = in.get() == CONFIGURATION;
     ByteString body = UnsafeByteOperations.unsafeWrap(in.slice());
     if (configuration) {
-      entry.addAllVoters(
-          MemberNames.parse(Protos.parse(Configuration.parser(), body).getVotersList()));
+      Configuration stored = Protos.parse(Configuration.parser(), body);
+      entry.addAllVoters(MemberNames.parse(stored.getVotersList()));
+      if (stored.hasReplacement()) {
+        entry.setReplacement(stored.getReplacement());
+      }
     } else {
       entry.setData(body);
     }

@@ -174,7 +174,7 @@ final class MemberRejoin {
     } else if (expired) {
       inquire();
     } else if (inquiry != null) {
-      if (inquiry.hasMajority()) {
+      if (inquiry.hasQuorum()) {
         majorityTicks++;
         frozenVoterTicksLeft--;
       }
@@ -197,7 +197,7 @@ final class MemberRejoin {
         (founding || !answers.mayMissStranger())
             && asked.stream()
                 .allMatch(each -> answers.hasHeard(each) || unreachable.contains(each.getNode()));
-    return answers.hasMajority()
+    return answers.hasQuorum()
         && indispensable(answers).isEmpty()
         && (allAnswered || (majorityTicks > PATIENCE_TICKS && !awaitsFrozenVoter(answers)));
   }

@@ -7,10 +7,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.ReplicatedLog;
+import org.branchgraph.core.log.Voters;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
@@ -112,8 +113,8 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public List<Member> members() {
-    return member.voters();
+  public Voters voters() {
+    return member.raft().voters();
   }
 
   @Override
@@ -126,28 +127,30 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public Promise<Done> add(Member added) {
-    return addInPlaceOf(added, member.self());
+    return admit(added, proposals -> proposals.leader().voters().with(added));
+  }
+
+  @Override
+  public Promise<Done> beginReplacing(Member leaving, Member joining) {
+    return admit(
+        joining,
+        proposals -> {
+          Voters voters = proposals.leader().voters();
+          return voters.contains(leaving)
+              ? voters.replacing(leaving, joining)
+              : voters.with(joining);
+        });
   }
 
   @Override
   public Promise<Done> addInPlaceOf(Member added, Member leaving) {
-    return change(
+    return admit(
+        added,
         proposals -> {
-          RaftLeader leader = proposals.leader();
-          if (leader.voters().contains(added)) {
-            return;
+          if (!answers(proposals, Voters.of(List.of(leaving)))) {
+            removeVoter(proposals, leaving);
           }
-          leader.setLearner(added);
-          try {
-            catchUp(proposals, added);
-            if (!answers(proposals, List.of(leaving))) {
-              removeVoter(proposals, leaving);
-            }
-            setVoters(
-                proposals, Stream.concat(leader.voters().stream(), Stream.of(added)).toList());
-          } finally {
-            leader.setLearner(null);
-          }
+          return proposals.leader().voters().with(added);
         });
   }
 
@@ -233,6 +236,33 @@ public final class RaftLog implements ReplicatedLog {
         });
   }
 
+  /** Catches the member up as a learner, and then asks for the voters that include it. */
+  private Promise<Done> admit(Member joining, Function<Proposals, Voters> promotion) {
+    return change(
+        proposals -> {
+          RaftLeader leader = proposals.leader();
+          if (leader.voters().contains(joining)) {
+            return;
+          }
+          leader.setLearner(joining);
+          try {
+            catchUp(proposals, joining);
+            keepBothOfReplacement(proposals);
+            setVoters(proposals, promotion.apply(proposals));
+          } finally {
+            leader.setLearner(null);
+          }
+        });
+  }
+
+  /** Makes way for another change, after a revival of the catalog that has forgotten the move. */
+  private void keepBothOfReplacement(Proposals proposals) {
+    Voters voters = proposals.leader().voters();
+    if (voters.isJoint()) {
+      setVoters(proposals, Voters.of(voters.all()));
+    }
+  }
+
   private void catchUp(Proposals proposals, Member learner) {
     RaftLeader leader = proposals.leader();
     await(
@@ -246,8 +276,8 @@ public final class RaftLog implements ReplicatedLog {
     }
   }
 
-  /** Waits until most of the members have answered anew, or so many have long been silent. */
-  private boolean answers(Proposals proposals, List<Member> members) {
+  /** Waits until a quorum of them has answered anew, or too many have long been silent. */
+  private boolean answers(Proposals proposals, Voters voters) {
     RaftLeader leader = proposals.leader();
     long round = leader.requestRound();
     Predicate<Member> answered = each -> leader.hasAnswered(each, round);
@@ -258,26 +288,25 @@ public final class RaftLog implements ReplicatedLog {
         () -> {
           // Again and again, since a heartbeat can be lost.
           leader.requestRound();
-          return isMajority(members, answered) || !isMajority(members, mayAnswer);
+          return voters.isQuorum(answered) || !voters.isQuorum(mayAnswer);
         });
-    return isMajority(members, answered);
-  }
-
-  private static boolean isMajority(List<Member> members, Predicate<Member> counted) {
-    return 2 * members.stream().filter(counted).count() > members.size();
+    return voters.isQuorum(answered);
   }
 
   private void removeVoter(Proposals proposals, Member removed) {
-    List<Member> voters = proposals.leader().voters();
-    if (voters.equals(List.of(removed))) {
+    Voters voters = proposals.leader().voters();
+    if (voters.all().equals(List.of(removed))) {
       throw refusal("its last member cannot leave");
     } else if (voters.contains(removed)) {
-      setVoters(proposals, voters.stream().filter(each -> !each.equals(removed)).toList());
+      if (!voters.mayRemove(removed)) {
+        keepBothOfReplacement(proposals);
+      }
+      setVoters(proposals, proposals.leader().voters().without(removed));
     }
   }
 
   /** A change counts at once, so one that its voters cannot commit might never be undone. */
-  private void setVoters(Proposals proposals, List<Member> voters) {
+  private void setVoters(Proposals proposals, Voters voters) {
     if (!answers(proposals, voters)) {
       throw refusal("no majority of the new voters answers");
     } else if (!proposals.equals(member.proposals())) {

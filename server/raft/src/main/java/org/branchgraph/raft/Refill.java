@@ -31,7 +31,7 @@ final class Refill {
     if (source != null && leader != null) {
       leader.handOver(source);
     }
-    List<Member> others = new ArrayList<>(raft.voters());
+    List<Member> others = new ArrayList<>(raft.voters().all());
     others.remove(self);
     if (!download.isRunning() && !others.isEmpty() && ticks++ % TICKS_PER_TRY == 0) {
       download.start(others.get(ticks / TICKS_PER_TRY % others.size()));

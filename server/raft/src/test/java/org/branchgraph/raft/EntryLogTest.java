@@ -13,8 +13,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import org.branchgraph.core.log.Member;
+import org.branchgraph.core.log.Voters;
 import org.branchgraph.raft.consensus.LogEntry;
 import org.branchgraph.raft.consensus.LogPoint;
+import org.branchgraph.raft.consensus.VoterFields;
 import org.branchgraph.raft.format.Configuration;
 import org.branchgraph.raft.wal.Wal;
 import org.junit.jupiter.api.Test;
@@ -48,7 +50,7 @@ class EntryLogTest {
           assertThat(log.vote()).isEqualTo(VOTERS.getFirst());
           assertThat(List.of(log.termAt(1), log.termAt(2), log.termAt(3)))
               .containsExactly(1L, 1L, 2L);
-          assertThat(log.votersAt(3)).isEqualTo(VOTERS);
+          assertThat(log.votersAt(3).all()).isEqualTo(VOTERS);
           assertThat(log.entry(3)).isEqualTo(entry(2));
         });
   }
@@ -94,8 +96,24 @@ class EntryLogTest {
     live(
         log -> {
           assertThat(List.of(log.baseIndex(), log.lastIndex())).containsExactly(2L, 4L);
-          assertThat(log.votersAt(3)).containsExactly(MemberNames.member("x:1", 1));
-          assertThat(log.votersAt(4)).isEqualTo(VOTERS);
+          assertThat(log.votersAt(3).all()).containsExactly(MemberNames.member("x:1", 1));
+          assertThat(log.votersAt(4).all()).isEqualTo(VOTERS);
+        });
+  }
+
+  @Test
+  void aReplacementOutlivesARestartInAnEntryAndInTheMark() throws IOException {
+    Voters joint = Voters.of(VOTERS).replacing(VOTERS.getFirst(), MemberNames.member("x:1", 1));
+    live(log -> log.append(VoterFields.entry(joint).setTerm(1).build()));
+    live(
+        log -> {
+          assertThat(log.votersAt(log.lastIndex())).isEqualTo(joint);
+          log.compact(log.pointAt(log.lastIndex()));
+        });
+    live(
+        log -> {
+          assertThat(log.baseIndex()).isEqualTo(log.lastIndex());
+          assertThat(log.votersAt(log.baseIndex())).isEqualTo(joint);
         });
   }
 
@@ -110,9 +128,9 @@ class EntryLogTest {
               LogPoint.newBuilder().setIndex(1).setTerm(2).addAllVoters(VOTERS).build(),
               state -> {});
           log.append(entry(2));
-          assertThat(log.votersAt(2)).isEqualTo(VOTERS);
+          assertThat(log.votersAt(2).all()).isEqualTo(VOTERS);
         });
-    live(log -> assertThat(log.votersAt(2)).isEqualTo(VOTERS));
+    live(log -> assertThat(log.votersAt(2).all()).isEqualTo(VOTERS));
   }
 
   @Test

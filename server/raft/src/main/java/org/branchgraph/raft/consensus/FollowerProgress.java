@@ -34,6 +34,9 @@ final class FollowerProgress {
   /** The last round of heartbeats that it has answered. */
   long round;
 
+  /** Whether thrift turns to it: it is among the first that make a quorum with their leader. */
+  boolean prompt;
+
   int silentTicks;
 
   /** For how long it has lacked entries and gained none. */

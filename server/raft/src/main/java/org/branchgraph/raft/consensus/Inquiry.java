@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.log.Member;
+import org.branchgraph.core.log.Voters;
 
 /**
  * What the others have told a member since it started. Its disk may have forgotten votes and
@@ -38,8 +39,8 @@ public final class Inquiry {
     return newest().getContendersList();
   }
 
-  public boolean hasMajority() {
-    return 2 * voters().stream().filter(this::hasHeard).count() > voters().size();
+  public boolean hasQuorum() {
+    return voters().isQuorum(this::hasHeard);
   }
 
   /**
@@ -48,7 +49,7 @@ public final class Inquiry {
    * the two never run at once, so what they share came from a leader, who is asked.
    */
   public List<Member> silentVoters() {
-    return voters().stream()
+    return voters().all().stream()
         .filter(voter -> !hasHeard(voter) && !voter.getNode().equals(self.getNode()))
         .toList();
   }
@@ -58,7 +59,7 @@ public final class Inquiry {
    * had just joined. That one can only be waited for.
    */
   public boolean mayMissStranger() {
-    return voters().size() <= 2;
+    return voters().all().size() <= 2;
   }
 
   /** The member has voted and followed in no later term. */
@@ -78,8 +79,8 @@ public final class Inquiry {
         .orElse(LogPoint.getDefaultInstance());
   }
 
-  private List<Member> voters() {
-    return newest().getLast().getVotersList();
+  private Voters voters() {
+    return VoterFields.of(newest().getLast());
   }
 
   private Testimony newest() {

@@ -1,7 +1,7 @@
 package org.branchgraph.raft.consensus;
 
-import java.util.List;
 import org.branchgraph.core.log.Member;
+import org.branchgraph.core.log.Voters;
 import org.jspecify.annotations.Nullable;
 
 /** What a member stores. Writes show at once, and become durable in their order. */
@@ -24,7 +24,7 @@ public interface Log {
   LogEntry entry(long index);
 
   /** The voters as of any index from the base on. */
-  List<Member> votersAt(long index);
+  Voters votersAt(long index);
 
   void append(LogEntry entry);
 

@@ -1,14 +1,16 @@
 package org.branchgraph.raft.consensus;
 
-import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import org.branchgraph.core.log.Member;
+import org.branchgraph.core.log.Voters;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.raft.consensus.FollowerProgress.State;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +44,7 @@ public final class RaftLeader implements Role {
   /** In the order in which a thrifty leader turns to them. */
   private final Map<Member, FollowerProgress> others = new LinkedHashMap<>();
 
-  private List<Member> voters;
+  private Voters voters;
 
   /** Of the entry from which the voters' word counts: this term's first, or its last change. */
   private long votersIndex;
@@ -151,8 +153,8 @@ public final class RaftLeader implements Role {
   public List<Member> owing(long index, long wantedRound) {
     return others.entrySet().stream()
         .filter(each -> each.getValue().match < index || each.getValue().round < wantedRound)
+        .filter(each -> each.getValue().prompt)
         .map(Map.Entry::getKey)
-        .filter(this::isPrompt)
         .toList();
   }
 
@@ -164,6 +166,7 @@ public final class RaftLeader implements Role {
             .toList()) {
       others.put(member, Invariants.present(others.remove(member), "a follower"));
     }
+    choosePrompt();
   }
 
   /** The entries up to here have been sent to all followers that are keeping up. */
@@ -182,7 +185,7 @@ public final class RaftLeader implements Role {
   }
 
   /** As this term has left them, whatever has become of the log since. */
-  public List<Member> voters() {
+  public Voters voters() {
     return voters;
   }
 
@@ -191,15 +194,15 @@ public final class RaftLeader implements Role {
     return commit >= votersIndex;
   }
 
-  /** The new voters must differ by one member. */
-  public void changeVoters(List<Member> changed) {
+  /** The new voters must be one step from the present ones: see {@link Voters}. */
+  public void changeVoters(Voters changed) {
     Invariants.check(mayChangeVoters(), "one change of voters at a time");
-    votersIndex = append(LogEntry.newBuilder().addAllVoters(changed));
+    votersIndex = append(VoterFields.entry(changed));
     voters = changed;
     trackMembers();
     spread();
     // The round under way may have waited only for the member that has left.
-    confirmedRound = Math.max(confirmedRound, majority(each -> each.round));
+    confirmedRound = Math.max(confirmedRound, quorumReached(each -> each.round));
   }
 
   /** Whether the member does not answer, or is more than a moment behind. */
@@ -216,6 +219,7 @@ public final class RaftLeader implements Role {
   public boolean isSettled() {
     return learner == null
         && voters.contains(self)
+        && !voters.isJoint()
         && Math.min(commit, own.match) == log.lastIndex()
         && !roundWanted
         && confirmedRound == round
@@ -261,20 +265,20 @@ public final class RaftLeader implements Role {
    * False once it should step down. Disks that are all slow are no reason: a successor has them.
    */
   boolean isFit() {
-    boolean heard = -majority(each -> -each.silentTicks) < STEP_DOWN_TICKS;
+    boolean heard = -quorumReached(each -> -each.silentTicks) < STEP_DOWN_TICKS;
     boolean outrun = Math.min(outrunTicks, own.stalledTicks) >= STEP_DOWN_TICKS;
     // Members answer heartbeats without their disks, and may keep a better leader from being
     // elected.
-    boolean stuck = -majority(each -> -each.stalledTicks) >= Raft.PATIENCE_TICKS_MAX;
+    boolean stuck = -quorumReached(each -> -each.stalledTicks) >= Raft.PATIENCE_TICKS_MAX;
     return heard && !outrun && !stuck && !holdsUp() && !isRemoved();
   }
 
   /** Whether commits wait for its slow disk, for want of a voter that a successor may reach. */
   private boolean holdsUp() {
     return own.behindTicks >= Raft.ELECTION_TICKS
-        && voters.stream()
+        && voters.all().stream()
             .anyMatch(voter -> !voter.equals(self) && silentTicks(voter) >= Raft.ELECTION_TICKS)
-        && 2 * voters.stream().filter(voter -> !lags(voter)).count() > voters.size();
+        && voters.isQuorum(voter -> !lags(voter));
   }
 
   boolean isRemoved() {
@@ -330,13 +334,13 @@ public final class RaftLeader implements Role {
     // First, so that a sole voter's learner is asked too.
     others.forEach(
         (member, progress) -> {
-          if (!thrifty || roundForAll || isPrompt(member)) {
+          if (!thrifty || roundForAll || progress.prompt) {
             sendHeartbeat(member, progress);
           }
         });
     roundWanted = false;
     roundForAll = false;
-    confirmedRound = majority(each -> each.round);
+    confirmedRound = quorumReached(each -> each.round);
   }
 
   void onAppendReply(Member from, AppendReply reply) {
@@ -351,7 +355,7 @@ public final class RaftLeader implements Role {
       return;
     }
     progress.accepted(reply.getIndex());
-    long stored = majority(each -> each.match);
+    long stored = quorumReached(each -> each.match);
     // An earlier term's entry on a majority can still be replaced. And a new voter counts only
     // once it knows that it is one, or it could not stand for an entry that another disk forgot.
     if (stored >= votersIndex) {
@@ -364,7 +368,7 @@ public final class RaftLeader implements Role {
     FollowerProgress progress = heardFrom(from);
     if (progress != null) {
       progress.round = Math.max(progress.round, reply.getRound());
-      confirmedRound = Math.max(confirmedRound, majority(each -> each.round));
+      confirmedRound = Math.max(confirmedRound, quorumReached(each -> each.round));
       if (returned && progress.match < log.lastIndex()) {
         probe(from, progress);
       }
@@ -388,18 +392,16 @@ public final class RaftLeader implements Role {
                 ? WAITING_SMALL_ENTRIES_MAX
                 : WAITING_ENTRIES_MAX)
         && voters.contains(member)
-        && !isPrompt(member);
+        && !progress.prompt;
   }
 
-  /** Whether it is among the first followers, who make a majority with their leader. */
-  private boolean isPrompt(Member member) {
-    int needed = voters.size() / 2;
-    for (Member other : others.keySet()) {
-      if (voters.contains(other) && needed-- > 0 && other.equals(member)) {
-        return true;
-      }
-    }
-    return false;
+  private void choosePrompt() {
+    Set<Member> earlier = new HashSet<>(List.of(self));
+    others.forEach(
+        (member, progress) -> {
+          progress.prompt = voters.contains(member) && !voters.isQuorum(earlier::contains);
+          earlier.add(member);
+        });
   }
 
   private void replicate(Member member, FollowerProgress progress) {
@@ -453,12 +455,13 @@ public final class RaftLeader implements Role {
     others
         .keySet()
         .removeIf(member -> !voters.contains(member) && !Objects.equals(member, learner));
-    for (Member member : voters) {
+    for (Member member : voters.all()) {
       track(member);
     }
     if (learner != null) {
       track(learner);
     }
+    choosePrompt();
   }
 
   private void track(Member member) {
@@ -468,14 +471,9 @@ public final class RaftLeader implements Role {
     }
   }
 
-  /** The highest value that a majority of the voters has reached. */
-  private long majority(ToLongFunction<FollowerProgress> value) {
-    long[] values = new long[voters.size()];
-    for (int i = 0; i < values.length; i++) {
-      values[i] = value.applyAsLong(Invariants.present(progressOf(voters.get(i)), "a voter"));
-    }
-    Arrays.sort(values);
-    return values[(values.length - 1) / 2];
+  private long quorumReached(ToLongFunction<FollowerProgress> value) {
+    return voters.reached(
+        voter -> value.applyAsLong(Invariants.present(progressOf(voter), "a voter")));
   }
 
   private @Nullable FollowerProgress progressOf(Member member) {

@@ -13,8 +13,9 @@
  * <p><b>Elections</b> begin with a pre-vote, which a member that hears from a leader refuses, and a
  * leader that hears from no majority steps down. Members time out in turn instead of at random.
  *
- * <p><b>Voters</b> change by one at a time. A change counts from when it is in the log, and needs a
- * commit in the leader's own term and of the change before it.
+ * <p><b>Voters</b> change by one at a time, or one replaces another by joint consensus. {@link
+ * org.branchgraph.core.log.Voters} says what a majority is then. A change counts from when it is in
+ * the log, and needs a commit in the leader's own term and of the change before it.
  *
  * <p><b>Reads</b> are confirmed by a numbered round of heartbeats (Raft's read index). Nothing
  * rests on a lease or a clock.

@@ -53,7 +53,7 @@ class CatchUpTest extends TestGroup {
     b.compact();
     tick(5, a, b, c);
     assertThat(a.log.baseIndex()).isEqualTo(b.log.baseIndex());
-    assertThat(a.raft.voters()).isEqualTo(members("abc"));
+    assertThat(a.raft.voters().all()).isEqualTo(members("abc"));
 
     long index = b.propose(1);
     settle(a, b);

@@ -3,6 +3,7 @@ package org.branchgraph.raft.consensus;
 import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.core.log.Member;
+import org.branchgraph.core.log.Voters;
 
 /** A log in memory, which keeps the entries that it has dropped, so that checks can see them. */
 final class MemoryLog implements Log {
@@ -75,14 +76,14 @@ final class MemoryLog implements Log {
   }
 
   @Override
-  public List<Member> votersAt(long index) {
+  public Voters votersAt(long index) {
     requireKept(index);
     for (LogEntry entry : entries.subList(0, (int) index).reversed()) {
       if (entry.getVotersCount() > 0) {
-        return entry.getVotersList();
+        return VoterFields.of(entry);
       }
     }
-    return List.of();
+    return Voters.of(List.of());
   }
 
   @Override

@@ -32,21 +32,36 @@ final class OldDiskModel {
     WAIT_FOR_STRANGERS,
     NEWEST_VOTERS,
     LEARNERS_SET_NO_FLOOR,
-    COMMIT_FROM_THE_CHANGE_ON
+    COMMIT_FROM_THE_CHANGE_ON,
+    MAJORITY_BEFORE_REPLACEMENT,
+    MAJORITY_AFTER_REPLACEMENT,
+    TESTIMONY_NAMES_REPLACEMENT
   }
 
-  record Bounds(int members, int founders, int elections, int proposals, int changes) {}
+  record Bounds(
+      int members, int founders, int elections, int proposals, int changes, int replacements) {}
 
   private static final int NOBODY = -1;
   private static final int FOUNDING_TERM = 1;
   private static final LogPoint NO_FLOOR = LogPoint.getDefaultInstance();
 
+  /** The two sets differ during a replacement. */
+  private record Config(int before, int after) {
+    Config(int voters) {
+      this(voters, voters);
+    }
+
+    int all() {
+      return before | after;
+    }
+  }
+
   /** Every entry names the voters from it on. */
-  private record Entry(int term, int voters) {}
+  private record Entry(int term, Config voters) {}
 
   private record Disk(int term, int vote, List<Entry> log) {
-    int voters() {
-      return log.isEmpty() ? 0 : log.getLast().voters();
+    Config voters() {
+      return log.isEmpty() ? new Config(0) : log.getLast().voters();
     }
 
     LogPoint end() {
@@ -98,14 +113,15 @@ final class OldDiskModel {
       return new State(nodes, next, commits, ledTerms, left);
     }
 
-    State spending(int elections, int proposals, int changes) {
+    State spending(int elections, int proposals, int changes, int replacements) {
       Bounds rest =
           new Bounds(
               left.members(),
               left.founders(),
               left.elections() - elections,
               left.proposals() - proposals,
-              left.changes() - changes);
+              left.changes() - changes,
+              left.replacements() - replacements);
       return new State(nodes, fault, commits, ledTerms, rest);
     }
 
@@ -135,7 +151,7 @@ final class OldDiskModel {
     size = bounds.members();
     elections = bounds.elections();
     members = IntStream.range(0, size).mapToObj(each -> TestMember.member('a' + each)).toList();
-    Entry founding = new Entry(FOUNDING_TERM, (1 << bounds.founders()) - 1);
+    Entry founding = new Entry(FOUNDING_TERM, new Config((1 << bounds.founders()) - 1));
     List<Node> nodes =
         IntStream.range(0, size)
             .mapToObj(
@@ -162,6 +178,7 @@ final class OldDiskModel {
         for (int each = 0; each < size; each++) {
           int other = each;
           explore(visit, "adds or removes", actor, other, state -> change(state, actor, other));
+          explore(visit, "replaces", actor, other, state -> replace(state, actor, other));
           if (other != actor) {
             explore(visit, "hears", actor, other, state -> hear(state, actor, other));
             explore(visit, "votes for", actor, other, state -> vote(state, actor, other));
@@ -199,7 +216,8 @@ final class OldDiskModel {
   private State goBack(State state, int member) {
     if (!(state.fault() instanceof Copied copied)
         || copied.member() != member
-        || state.disk(member).log().stream().anyMatch(entry -> entry.voters() == 1 << member)) {
+        || state.disk(member).log().stream()
+            .anyMatch(entry -> entry.voters().all() == 1 << member)) {
       return state;
     }
     State restored = state.with(member, new Node(copied.copy()));
@@ -222,7 +240,7 @@ final class OldDiskModel {
     }
     Inquiry inquiry = inquiry(member, asking.answers());
     boolean enough =
-        inquiry.hasMajority()
+        inquiry.hasQuorum()
             && (!rules.contains(Rule.ASK_EVERY_WITNESS)
                 || inquiry.witnesses().stream().allMatch(inquiry::hasHeard));
     // One that is up leads, stands or greets within the time for which the member waits.
@@ -241,7 +259,7 @@ final class OldDiskModel {
     if (rules.contains(Rule.SPENT_VOTE) && unspent && term > disk.end().getTerm()) {
       disk = new Disk(term, member, disk.log());
     }
-    LogPoint floor = inquiry.floor().toBuilder().clearVoters().build();
+    LogPoint floor = inquiry.floor().toBuilder().clearVoters().clearReplacement().build();
     return state
         .with(member, new Node(disk))
         .with(new Vouched(member, rules.contains(Rule.FLOOR) ? floor : NO_FLOOR));
@@ -259,7 +277,7 @@ final class OldDiskModel {
     }
     Node candidate =
         new Node(new Disk(disk.term() + 1, member, disk.log()), 1 << member, List.of());
-    return count(state.spending(1, 0, 0).with(member, candidate), member);
+    return count(state.spending(1, 0, 0, 0).with(member, candidate), member);
   }
 
   private State vote(State state, int voter, int candidate) {
@@ -267,7 +285,7 @@ final class OldDiskModel {
     Disk its = standing.disk();
     Disk own = state.disk(voter);
     if (standing.granted() == 0
-        || !has(its.voters(), voter)
+        || !has(its.voters().all(), voter)
         || !state.takesPart(voter)
         || its.term() < own.term()
         || (its.term() == own.term() && own.vote() != NOBODY)) {
@@ -287,7 +305,7 @@ final class OldDiskModel {
   private State count(State state, int candidate) {
     Node node = state.nodes().get(candidate);
     Disk disk = node.disk();
-    if (!isMajority(node.granted(), disk.voters())) {
+    if (!isQuorum(node.granted(), disk.voters())) {
       return state;
     }
     require(!has(state.ledTerms(), disk.term()), "one leader for a term");
@@ -299,22 +317,40 @@ final class OldDiskModel {
 
   private State propose(State state, int leader) {
     return state.nodes().get(leader).leads() && state.left().proposals() > 0
-        ? extend(state.spending(0, 1, 0), leader, state.disk(leader).voters())
+        ? extend(state.spending(0, 1, 0, 0), leader, state.disk(leader).voters())
         : state;
   }
 
+  /** In a replacement, a change of any other member begins by keeping both. */
   private State change(State state, int leader, int changed) {
-    Disk disk = state.disk(leader);
-    int voters = disk.voters() ^ 1 << changed;
-    return state.nodes().get(leader).leads()
-            && state.left().changes() > 0
-            && voters != 0
-            && sharedWithCommits(state, disk) >= votersIndex(disk)
-        ? extend(state.spending(0, 0, 1), leader, voters)
+    Config now = state.disk(leader).voters();
+    int pair = now.before() ^ now.after();
+    int voters = pair == 0 || has(pair, changed) ? now.all() ^ 1 << changed : now.all();
+    return mayChange(state, leader) && state.left().changes() > 0 && voters != 0
+        ? extend(state.spending(0, 0, 1, 0), leader, new Config(voters))
         : state;
   }
 
-  private State extend(State state, int leader, int voters) {
+  /** By the first member that is no voter. */
+  private State replace(State state, int leader, int leaving) {
+    Config now = state.disk(leader).voters();
+    int joining = Integer.numberOfTrailingZeros(~now.all());
+    Config joint = new Config(now.all(), now.all() ^ 1 << leaving ^ 1 << joining);
+    return mayChange(state, leader)
+            && state.left().replacements() > 0
+            && now.before() == now.after()
+            && has(now.all(), leaving)
+            && joining < size
+        ? extend(state.spending(0, 0, 0, 1), leader, joint)
+        : state;
+  }
+
+  private static boolean mayChange(State state, int leader) {
+    Disk disk = state.disk(leader);
+    return state.nodes().get(leader).leads() && sharedWithCommits(state, disk) >= votersIndex(disk);
+  }
+
+  private State extend(State state, int leader, Config voters) {
     Node node = state.nodes().get(leader);
     Disk disk = node.disk();
     List<Entry> log =
@@ -328,7 +364,7 @@ final class OldDiskModel {
     Disk its = state.disk(leader);
     Disk own = state.disk(follower);
     if (!state.nodes().get(leader).leads()
-        || !(has(its.voters(), follower) || sharedWithCommits(state, its) >= first(its))
+        || !(has(its.voters().all(), follower) || sharedWithCommits(state, its) >= first(its))
         || !state.takesPart(follower)
         || its.term() < own.term()) {
       return state;
@@ -355,7 +391,7 @@ final class OldDiskModel {
     int lowest = rules.contains(Rule.COMMIT_FROM_THE_CHANGE_ON) ? votersIndex(disk) : first(disk);
     int stored =
         IntStream.rangeClosed(lowest, disk.log().size())
-            .filter(at -> isMajority(mask(each -> match.get(each) >= at), disk.voters()))
+            .filter(at -> isQuorum(mask(each -> match.get(each) >= at), disk.voters()))
             .max()
             .orElse(0);
     int known = state.commits().size();
@@ -398,7 +434,9 @@ final class OldDiskModel {
             .toList();
     for (int set = 0; set < 1 << size; set++) {
       int up = set;
-      if (pending.stream().allMatch(entry -> isMajority(up, entry.voters()))) {
+      if (pending.stream()
+          .flatMap(entry -> Stream.of(entry.voters().before(), entry.voters().after()))
+          .allMatch(voters -> isMajority(up, voters))) {
         require(mask(each -> has(up, each) && wins(state, each, up)) != 0, "a majority goes on");
       }
     }
@@ -415,8 +453,8 @@ final class OldDiskModel {
           Inquiry inquiry = inquiry(voter, answers);
           boolean vouched =
               rules.contains(Rule.NEWEST_VOTERS)
-                  ? inquiry.hasMajority()
-                  : state.disk(voter).voters() == 0 || isMajority(up, state.disk(voter).voters());
+                  ? inquiry.hasQuorum()
+                  : state.disk(voter).log().isEmpty() || isQuorum(up, state.disk(voter).voters());
           return vouched
               && !isBehind(offered, inquiry.floor())
               && !isBehind(offered, state.disk(voter).end());
@@ -424,7 +462,7 @@ final class OldDiskModel {
     int votes = mask(each -> has(up, each) && grants.test(each));
     return mayStand(state, candidate)
         && has(votes, candidate)
-        && isMajority(votes, state.disk(candidate).voters());
+        && isQuorum(votes, state.disk(candidate).voters());
   }
 
   private Inquiry inquiry(int member, List<Testimony> answers) {
@@ -440,9 +478,16 @@ final class OldDiskModel {
   private Testimony testimony(State state, int member) {
     Disk disk = state.disk(member);
     int learner = rules.contains(Rule.LEARNERS_SET_NO_FLOOR) ? 0 : 1 << member;
+    Config voters = disk.voters();
+    LogPoint.Builder last = disk.end().toBuilder().addAllVoters(named(voters.all()));
+    if (voters.before() != voters.after() && rules.contains(Rule.TESTIMONY_NAMES_REPLACEMENT)) {
+      last.getReplacementBuilder()
+          .setLeaving(named(voters.before() & ~voters.after()).getFirst())
+          .setJoining(named(voters.after() & ~voters.before()).getFirst());
+    }
     return Testimony.newBuilder()
         .setTerm(disk.term())
-        .setLast(disk.end().toBuilder().addAllVoters(named(disk.voters())))
+        .setLast(last)
         .addAllContenders(named(contenders(state, member) | learner))
         .build();
   }
@@ -460,7 +505,7 @@ final class OldDiskModel {
     Disk disk = state.disk(member);
     return disk.log().stream()
         .skip(Math.max(0, sharedWithCommits(state, disk) - 1))
-        .mapToInt(Entry::voters)
+        .mapToInt(entry -> entry.voters().all())
         .reduce(0, (one, other) -> one | other);
   }
 
@@ -472,7 +517,7 @@ final class OldDiskModel {
   /** That of its first entry or its last change, whichever is later. */
   private static int votersIndex(Disk leader) {
     int index = leader.log().size();
-    while (index > first(leader) && leader.log().get(index - 2).voters() == leader.voters()) {
+    while (index > first(leader) && leader.log().get(index - 2).voters().equals(leader.voters())) {
       index--;
     }
     return index;
@@ -493,6 +538,11 @@ final class OldDiskModel {
 
   private static boolean isBehind(LogPoint one, LogPoint other) {
     return Inquiry.RECENCY.compare(one, other) < 0;
+  }
+
+  private boolean isQuorum(int set, Config voters) {
+    return (isMajority(set, voters.before()) || !rules.contains(Rule.MAJORITY_BEFORE_REPLACEMENT))
+        && (isMajority(set, voters.after()) || !rules.contains(Rule.MAJORITY_AFTER_REPLACEMENT));
   }
 
   private static boolean isMajority(int set, int voters) {

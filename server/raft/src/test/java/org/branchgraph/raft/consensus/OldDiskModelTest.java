@@ -13,8 +13,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Bounds are the numbers of members, founders, elections, proposals and changes. {@code
- * -DoldDisk='4 3 3 0 2'} searches with those instead.
+ * Bounds are the numbers of members, founders, elections, proposals, changes and replacements.
+ * {@code -DoldDisk='4 3 3 0 2 1'} searches with those instead.
  */
 class OldDiskModelTest {
 
@@ -22,7 +22,13 @@ class OldDiskModelTest {
     String chosen = System.getProperty("oldDisk");
     return chosen != null
         ? Stream.of(chosen.split(","))
-        : Stream.of("3 3 3 0 0", "3 3 2 0 1", "3 2 2 0 2", "4 3 1 0 1");
+        : Stream.of(
+            "3 3 3 0 0 0",
+            "3 3 2 0 1 0",
+            "3 2 2 0 2 0",
+            "4 3 1 0 1 0",
+            "3 2 2 0 1 1",
+            "4 3 1 0 0 1");
   }
 
   @ParameterizedTest
@@ -35,13 +41,16 @@ class OldDiskModelTest {
 
   @ParameterizedTest
   @CsvSource({
-    "FLOOR, 3 3 2 0 0, leader completeness",
-    "SPENT_VOTE, 3 3 2 0 0, one leader for a term",
-    "ASK_EVERY_WITNESS, 3 3 2 0 0, one leader for a term",
-    "WAIT_FOR_STRANGERS, 3 2 2 0 1, leader completeness",
-    "NEWEST_VOTERS, 4 3 1 0 2, a majority goes on",
-    "LEARNERS_SET_NO_FLOOR, 4 3 1 1 0, a majority goes on",
-    "COMMIT_FROM_THE_CHANGE_ON, 3 2 2 1 1, leader completeness"
+    "FLOOR, 3 3 2 0 0 0, leader completeness",
+    "SPENT_VOTE, 3 3 2 0 0 0, one leader for a term",
+    "ASK_EVERY_WITNESS, 3 3 2 0 0 0, one leader for a term",
+    "WAIT_FOR_STRANGERS, 3 2 2 0 1 0, leader completeness",
+    "NEWEST_VOTERS, 4 3 1 0 2 0, a majority goes on",
+    "LEARNERS_SET_NO_FLOOR, 4 3 1 1 0 0, a majority goes on",
+    "COMMIT_FROM_THE_CHANGE_ON, 3 2 2 1 1 0, leader completeness",
+    "MAJORITY_BEFORE_REPLACEMENT, 4 3 2 0 0 1, leader completeness",
+    "MAJORITY_AFTER_REPLACEMENT, 2 1 2 0 1 1, leader completeness",
+    "TESTIMONY_NAMES_REPLACEMENT, 4 3 1 0 0 1, a majority goes on"
   })
   void everyRuleIsNeeded(Rule omitted, String bounds, String broken) {
     assertThatThrownBy(() -> search(bounds, EnumSet.complementOf(EnumSet.of(omitted))))
@@ -50,7 +59,7 @@ class OldDiskModelTest {
 
   private static int search(String text, Set<Rule> rules) {
     int[] values = Stream.of(text.split(" ")).mapToInt(Integer::parseInt).toArray();
-    Bounds bounds = new Bounds(values[0], values[1], values[2], values[3], values[4]);
+    Bounds bounds = new Bounds(values[0], values[1], values[2], values[3], values[4], values[5]);
     return new OldDiskModel(bounds, rules).run();
   }
 }

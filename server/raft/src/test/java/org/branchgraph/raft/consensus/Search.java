@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.branchgraph.core.log.Member;
+import org.branchgraph.core.log.Voters;
 import org.branchgraph.raft.consensus.TestMember.Letter;
 import org.branchgraph.raft.consensus.TestMember.Snapshot;
 
@@ -34,6 +35,8 @@ final class Search {
     PROPOSAL,
     CRASH,
     CHANGE,
+    /** Of the given voter, by the first member that is none. */
+    REPLACEMENT,
     READ,
     COMPACTION
   }
@@ -88,7 +91,7 @@ final class Search {
     slowDisks = bounds.containsKey(Event.CRASH);
     number(new Sync());
     for (Event event : bounds.keySet().stream().sorted().toList()) {
-      TestMember.members(event == Event.CHANGE ? NAMES : "a")
+      TestMember.members(event == Event.CHANGE || event == Event.REPLACEMENT ? NAMES : "a")
           .forEach(changed -> number(new Happen(event, changed)));
     }
     ownInputs = inputs.size();
@@ -135,7 +138,15 @@ final class Search {
           case CRASH -> true;
           case PROPOSAL -> leader != null;
           case CHANGE ->
-              leader != null && leader.mayChangeVoters() && !toggled(member, changed).isEmpty();
+              leader != null
+                  && leader.mayChangeVoters()
+                  && !toggled(member, changed).all().isEmpty();
+          case REPLACEMENT ->
+              leader != null
+                  && leader.mayChangeVoters()
+                  && !leader.voters().isJoint()
+                  && leader.voters().contains(changed)
+                  && leader.voters().all().size() < NAMES.length();
           case READ -> leader != null && member.raft.commit() >= leader.firstIndex();
           case COMPACTION -> member.raft.commit() > member.log.baseIndex();
         };
@@ -287,6 +298,7 @@ final class Search {
           case PROPOSAL -> member.propose(1);
           case CRASH -> member.restart();
           case CHANGE -> member.changeVoters(toggled(member, changed));
+          case REPLACEMENT -> member.changeVoters(replacing(member.raft.voters(), changed));
           case READ -> member.requestRound();
           case COMPACTION -> member.compact();
         }
@@ -297,10 +309,23 @@ final class Search {
     }
   }
 
-  private static List<Member> toggled(TestMember member, Member changed) {
-    return TestMember.members(NAMES).stream()
-        .filter(each -> member.raft.voters().contains(each) != each.equals(changed))
-        .toList();
+  /** In a replacement, a change of any other member begins by keeping both. */
+  private static Voters toggled(TestMember member, Member changed) {
+    Voters voters = member.raft.voters();
+    return Voters.of(
+        TestMember.members(NAMES).stream()
+            .filter(
+                each -> voters.contains(each) != (each.equals(changed) && voters.mayRemove(each)))
+            .toList());
+  }
+
+  private static Voters replacing(Voters voters, Member leaving) {
+    Member joining =
+        TestMember.members(NAMES).stream()
+            .filter(each -> !voters.contains(each))
+            .findFirst()
+            .orElseThrow();
+    return voters.replacing(leaving, joining);
   }
 
   private int number(Input input) {

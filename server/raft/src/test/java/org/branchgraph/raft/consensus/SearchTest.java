@@ -9,7 +9,10 @@ import org.branchgraph.raft.consensus.Search.Event;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** {@code -Dsearch='abc ELECTION=4 PROPOSAL=1'} searches with those founders and bounds instead. */
+/**
+ * A member that is no founder gets its state only through a compaction. {@code -Dsearch='abc
+ * ELECTION=4 PROPOSAL=1'} searches with those founders and bounds instead.
+ */
 class SearchTest {
 
   static Stream<String> bounds() {
@@ -24,7 +27,9 @@ class SearchTest {
             "abc ELECTION=2 COMPACTION=1",
             "abc ELECTION=2 CHANGE=1",
             "ab ELECTION=3 CHANGE=2",
-            "a ELECTION=2 CHANGE=1 CRASH=1");
+            "a ELECTION=2 CHANGE=1 CRASH=1",
+            "a ELECTION=3 COMPACTION=1 REPLACEMENT=1 CHANGE=1",
+            "ab ELECTION=2 COMPACTION=1 REPLACEMENT=1");
   }
 
   @ParameterizedTest

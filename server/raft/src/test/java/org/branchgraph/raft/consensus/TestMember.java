@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.branchgraph.core.log.Member;
+import org.branchgraph.core.log.Voters;
 
 /** A member whose disk and messages move only when they are told to. Its name is one letter. */
 final class TestMember implements Outbox {
@@ -118,6 +119,10 @@ final class TestMember implements Outbox {
   }
 
   void changeVoters(List<Member> voters) {
+    changeVoters(Voters.of(voters));
+  }
+
+  void changeVoters(Voters voters) {
     leader().changeVoters(voters);
     flush();
   }

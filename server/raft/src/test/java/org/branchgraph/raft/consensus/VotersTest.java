@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.branchgraph.raft.consensus.Raft.ELECTION_TICKS;
 import static org.branchgraph.raft.consensus.TestMember.members;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
+import org.branchgraph.raft.consensus.TestMember.Letter;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Changes of voters that have gone wrong in other implementations. */
 class VotersTest extends TestGroup {
@@ -58,7 +63,7 @@ class VotersTest extends TestGroup {
     tick(5, a, b, c, d);
     a.changeVoters(members("abcd"));
     settle(a, b, c);
-    assertThat(d.raft.voters()).doesNotContain(d.self);
+    assertThat(d.raft.voters().all()).doesNotContain(d.self);
 
     tick(3 * ELECTION_TICKS, b, c, d);
     assertThat(b.leads() || c.leads()).isTrue();
@@ -85,7 +90,7 @@ class VotersTest extends TestGroup {
 
     tick(5 * ELECTION_TICKS, a, b);
     assertThat(b.leads()).isTrue();
-    assertThat(b.raft.voters()).containsExactly(b.self);
+    assertThat(b.raft.voters().all()).containsExactly(b.self);
   }
 
   @Test
@@ -111,6 +116,57 @@ class VotersTest extends TestGroup {
     tick(5, a, b, c);
     assertThat(a.raft.commit()).isEqualTo(index);
     assertThat(a.leader().confirmedRound()).isEqualTo(round);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ab, true", "acd, true", "bcd, true", "ac, false", "ad, false", "cd, false"})
+  void aReplacementNeedsAMajorityOfTheFormerVotersAndOfTheNewOnes(String names, boolean enough) {
+    replaceCByD();
+    TestMember[] up =
+        Stream.of(a, b, c, d)
+            .filter(each -> names.contains(each.self.getNode()))
+            .toArray(TestMember[]::new);
+    long index = a.propose(1);
+    long round = a.requestRound();
+    settle(up);
+    assertThat(a.raft.commit() == index).as("a commit").isEqualTo(enough && up[0] == a);
+    assertThat(a.leader().confirmedRound() == round).as("a read").isEqualTo(enough && up[0] == a);
+
+    tick(5 * ELECTION_TICKS, up);
+    assertThat(Stream.of(up).anyMatch(TestMember::leads)).as("a leader").isEqualTo(enough);
+    Stream.of(up).forEach(TestMember::restart);
+    tick(5 * ELECTION_TICKS, up);
+    assertThat(Stream.of(up).anyMatch(TestMember::leads)).as("a new leader").isEqualTo(enough);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"bcd, b", "cdb, cd", "cbd, cb", "dbc, db"})
+  void thriftTurnsToTheFirstFollowersThatMakeAQuorumInAReplacement(String order, String prompt) {
+    replaceCByD();
+    a.leader().setThrifty(true);
+    a.leader().rankFollowers(Comparator.comparing(each -> order.indexOf(each.getNode())));
+    a.sent.clear();
+
+    a.propose(1);
+
+    assertThat(a.sent).map(Letter::to).containsExactlyElementsOf(members(prompt));
+  }
+
+  /** A cohort's ceiling is that of voters who stay. */
+  @Test
+  void aGroupDoesNotSettleInAReplacement() {
+    replaceCByD();
+    assertThat(a.leader().isSettled()).isFalse();
+    a.changeVoters(a.raft.voters().without(c.self));
+    tick(5, a, b, d);
+    assertThat(a.leader().isSettled()).isTrue();
+  }
+
+  private void replaceCByD() {
+    start("abc");
+    a.changeVoters(a.raft.voters().replacing(c.self, d.self));
+    tick(10, a, b, c, d);
+    assertThat(d.raft.voters().isJoint()).isTrue();
   }
 
   @Test

@@ -54,8 +54,12 @@ public interface ReplicatedLog {
   /** For a new leader: at or above the ceiling of any quiescence that no entry has followed. */
   long votersCeiling();
 
-  /** The voters, as far as this member knows. */
-  List<Member> members();
+  /** As far as this member knows. */
+  Voters voters();
+
+  default List<Member> members() {
+    return voters().all();
+  }
 
   /** Whether it cannot vote until a silent voter answers, since its own folder may be old. */
   boolean awaitsVoter();
@@ -67,8 +71,15 @@ public interface ReplicatedLog {
   Promise<Done> add(Member member);
 
   /**
-   * As {@link #add}, but removes the leaving voter just before the promotion if it is down. Else
-   * the group would need three of four while one is gone, and could not afford to lose the new one.
+   * As {@link #add}, but the voters stay {@linkplain Voters#isJoint joint} until either of the two
+   * is {@linkplain #remove removed}. Meanwhile the group can lose any one member, or both of those.
+   */
+  Promise<Done> beginReplacing(Member leaving, Member joining);
+
+  /**
+   * For a cluster below version 3. As {@link #add}, but removes the leaving voter just before the
+   * promotion if it is down. Else the group would need three of four while one is gone, and could
+   * not afford to lose the new one.
    */
   Promise<Done> addInPlaceOf(Member member, Member leaving);
 

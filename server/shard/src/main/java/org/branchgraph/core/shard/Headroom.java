@@ -129,8 +129,7 @@ public final class Headroom {
     full.removeIf(member -> hasRoom(member, COPIES * bytes, claim));
     if (!full.isEmpty()) {
       List<Member> lagging = log.lagging();
-      long fit = members.stream().filter(m -> !full.contains(m) && !lagging.contains(m)).count();
-      if (2 * fit <= members.size()) {
+      if (!log.voters().isQuorum(member -> !full.contains(member) && !lagging.contains(member))) {
         return full;
       }
     }

@@ -2,7 +2,6 @@ package org.branchgraph.core.shard;
 
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -15,6 +14,7 @@ import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.ReplicatedLog;
+import org.branchgraph.core.log.Voters;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Clock;
@@ -184,11 +184,9 @@ public final class Replicas {
     if (replica.isReplaying()) {
       status.clearSafe();
     }
-    List<String> members =
-        router.map().shard(shard) == null
-            ? Lists.transform(replica.founders(), Member::getNode)
-            : router.members(shard);
-    status.setCutOff(2 * members.stream().filter(rpc::reaches).count() <= members.size());
+    List<Member> members =
+        router.map().shard(shard) instanceof Shard row ? row.getMembersList() : replica.founders();
+    status.setCutOff(!Voters.of(members).isQuorum(member -> rpc.reaches(member.getNode())));
     status.setAwaitsVoter(replica.log().awaitsVoter());
     return (replica.isLeader() ? status.setLeader(rpc.self()) : status).build();
   }

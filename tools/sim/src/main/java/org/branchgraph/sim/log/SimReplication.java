@@ -170,7 +170,7 @@ public final class SimReplication {
     String leader = leaderOf(group);
     return alive(group)
         .filter(member -> member.self.getNode().equals(leader))
-        .map(WatchedMember::voters)
+        .map(member -> member.voters().all())
         .findAny()
         .orElse(null);
   }
@@ -240,15 +240,14 @@ public final class SimReplication {
 
   private boolean couldWin(WatchedMember candidate) {
     String node = candidate.self.getNode();
-    List<Member> voters = candidate.voters();
-    long votes =
+    List<Member> votes =
         alive(candidate.group)
-            .filter(voter -> voters.contains(voter.self) && !voter.isAheadOf(candidate))
-            .map(voter -> voter.self.getNode())
-            .filter(voter -> !held.contains(new Seat(candidate.group, voter)))
-            .filter(voter -> world.network().connects(node, voter))
-            .count();
-    return !candidate.leads() && 2 * votes > voters.size();
+            .filter(voter -> !voter.isAheadOf(candidate))
+            .map(voter -> voter.self)
+            .filter(voter -> !held.contains(new Seat(candidate.group, voter.getNode())))
+            .filter(voter -> world.network().connects(node, voter.getNode()))
+            .toList();
+    return !candidate.leads() && candidate.voters().isQuorum(votes::contains);
   }
 
   private RaftReplication recover(SimProcess process, Alarms alarms) {

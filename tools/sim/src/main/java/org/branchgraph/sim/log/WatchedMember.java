@@ -1,7 +1,7 @@
 package org.branchgraph.sim.log;
 
-import java.util.List;
 import org.branchgraph.core.log.Member;
+import org.branchgraph.core.log.Voters;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.raft.RaftLog;
 import org.branchgraph.raft.consensus.Log;
@@ -45,7 +45,7 @@ final class WatchedMember {
     return isAlive() && raft.leading() != null;
   }
 
-  List<Member> voters() {
+  Voters voters() {
     return raft.voters();
   }
 

@@ -15,7 +15,6 @@ import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.world.World;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Stalls after a change of members that a node has missed, or that a fault has interrupted. */
@@ -77,17 +76,11 @@ class MissedChangesTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "a silent member makes way before its successor votes",
-      failsWith = "in vain for: a leader")
   void aMoveOutlastsALostDiskThoughItsLeaverWasSilentForAMoment() {
     Seeds.run(4, world -> loseTheLeaderInAMove(world, false));
   }
 
   @Test
-  @KnownIssue(
-      cause = "a member that is down makes way before its successor votes",
-      failsWith = "in vain for: a leader")
   void soItDoesThoughItsLeaverWasDown() {
     Seeds.run(1, world -> loseTheLeaderInAMove(world, true));
   }
@@ -102,10 +95,12 @@ class MissedChangesTest {
     cluster.replication().hold(1, others.getFirst().address());
     if (leaverIsDown) {
       others.getFirst().crash();
-      world.await(
-          "the repair",
-          1_000_000,
-          () -> GroupChanges.of(leader.gateway().catalog().view(), 1) != null);
+      // `await` would poll every 2 s, and could miss the whole repair.
+      for (long end = world.millis() + 1_000_000;
+          GroupChanges.of(leader.gateway().catalog().view(), 1) == null;
+          world.sleep(10)) {
+        assertThat(world.millis()).as("the wait for the repair").isLessThan(end);
+      }
     } else {
       var move =
           MoveRequest.newBuilder()

@@ -64,11 +64,20 @@ final class Chain implements StateMachine {
 
   void reconfigure(Member member) {
     if (!log.members().contains(member)) {
-      log.add(member);
+      admit(member);
     } else if (log.members().size() > 3) {
       log.remove(member);
     } else {
       log.transferLeadership(member);
+    }
+  }
+
+  /** Half of the time, in place of any voter. */
+  void admit(Member member) {
+    if (group.world.chance(0.5)) {
+      log.add(member);
+    } else {
+      log.beginReplacing(group.world.pick(log.members()), member);
     }
   }
 

@@ -15,6 +15,7 @@ import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.MoveRequest;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.core.log.Member;
+import org.branchgraph.core.log.Voters;
 import org.branchgraph.raft.RaftLog;
 import org.branchgraph.raft.consensus.Raft;
 import org.branchgraph.sim.Seeds;
@@ -120,13 +121,14 @@ class ChangesOfVotersTest {
           changes.await();
           group.hosts.forEach(Host::crash);
 
-          Set<List<Member>> configurations = possibleVoters(group);
+          Set<Voters> configurations = possibleVoters(group);
           List<Host> hosts = new ArrayList<>(group.hosts);
           Collections.shuffle(hosts, world.random());
           Set<Member> down = new HashSet<>();
           for (Host host : hosts) {
             down.add(Group.memberOn(host));
-            if (configurations.stream().anyMatch(voters -> lacksMajority(voters, down))) {
+            if (configurations.stream()
+                .anyMatch(voters -> !voters.isQuorum(each -> !down.contains(each)))) {
               down.remove(Group.memberOn(host));
             }
           }
@@ -136,20 +138,16 @@ class ChangesOfVotersTest {
   }
 
   /** The last that were committed, and those that any log names after them. */
-  private static Set<List<Member>> possibleVoters(Group group) {
+  private static Set<Voters> possibleVoters(Group group) {
     List<Raft> members =
         group.hosts.stream().map(host -> ((RaftLog) group.on(host).log).consensus()).toList();
     long commit = Collections.max(members, Comparator.comparingLong(Raft::commit)).commit();
-    Set<List<Member>> possible = new HashSet<>();
+    Set<Voters> possible = new HashSet<>();
     for (Raft member : members) {
       LongStream.rangeClosed(commit, member.log().lastIndex())
           .forEach(index -> possible.add(member.log().votersAt(index)));
     }
     return possible;
-  }
-
-  private static boolean lacksMajority(List<Member> voters, Set<Member> down) {
-    return 2 * voters.stream().filter(down::contains).count() >= voters.size();
   }
 
   /** Returns within moments of the event, since each step of a change is brief. */

@@ -92,7 +92,7 @@ final class Group {
         leader.lane.execute(
             () -> {
               if (!leader.log.members().contains(member)) {
-                leader.log.add(member);
+                leader.admit(member);
               } else if (leader.log.members().size() > fewest) {
                 leader.log.remove(member);
               }

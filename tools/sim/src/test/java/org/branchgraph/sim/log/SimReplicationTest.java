@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.branchgraph.core.log.Member;
+import org.branchgraph.core.log.Voters;
 import org.branchgraph.raft.RaftLog;
 import org.branchgraph.raft.consensus.Log;
 import org.branchgraph.sim.Seeds;
@@ -69,15 +70,20 @@ class SimReplicationTest {
           group.heal(group.hosts);
           world.sleep(6000);
           group.demandProgress(20_000);
-          List<Host> voters =
-              new ArrayList<>(group.leader().log.members().stream().map(group::hostOf).toList());
+          Voters voters = group.leader().log.voters();
           for (int i = 0; i < 12; i++) {
             harm(world, world.pick(group.hosts), world.pick(group.hosts));
             world.sleep(world.random().nextLong(500));
           }
 
-          Collections.shuffle(voters, world.random());
-          group.heal(voters.subList(0, voters.size() / 2 + 1));
+          List<Member> healed = new ArrayList<>(voters.all());
+          Collections.shuffle(healed, world.random());
+          for (Member spared : List.copyOf(healed).reversed()) {
+            if (voters.isQuorum(each -> healed.contains(each) && !each.equals(spared))) {
+              healed.remove(spared);
+            }
+          }
+          group.heal(healed.stream().map(group::hostOf).toList());
 
           for (int i = 0; i < 3; i++) {
             group.demandProgress(20_000);

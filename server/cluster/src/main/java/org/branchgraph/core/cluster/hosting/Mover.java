@@ -16,6 +16,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.Change;
 import org.branchgraph.core.cluster.GroupChanges;
@@ -200,7 +201,9 @@ public final class Mover {
     }
   }
 
-  /** A listed member that is no voter: it was down, and made way for a joiner that was given up. */
+  /**
+   * A listed member that is no voter: below version 3 it made way for a joiner that was given up.
+   */
   private @Nullable Member missing(int id) {
     CatalogView view = catalog.view();
     List<Member> voters = site.log(id).members();
@@ -222,7 +225,7 @@ public final class Mover {
     if (change.getChild() != 0) {
       split(group, change);
     } else if (change.hasJoining() && change.hasLeaving()) {
-      site.log(group.getId()).addInPlaceOf(change.getJoining(), change.getLeaving()).await();
+      replace(site.log(group.getId()), change.getLeaving(), change.getJoining()).await();
     } else if (change.hasJoining()) {
       site.log(group.getId()).add(change.getJoining()).await();
     } else {
@@ -230,6 +233,13 @@ public final class Mover {
     }
     catalog.change(
         lane.deadline(STEP_MILLIS), update -> GroupChanges.advance(update, change, clock.now()));
+  }
+
+  /** The catalog then decides which of the two is removed, by advancing or cancelling the move. */
+  private Promise<Done> replace(ReplicatedLog log, Member leaving, Member joining) {
+    return ClusterVersion.isInForce(ClusterVersion.SINCE_0_5_0, catalog.view())
+        ? log.beginReplacing(leaving, joining)
+        : log.addInPlaceOf(joining, leaving);
   }
 
   private void split(Shard group, Change change) {

@@ -9,10 +9,13 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.cluster.GroupChanges;
 import org.branchgraph.core.cluster.NodeReport;
 import org.branchgraph.core.cluster.NodeRoster;
 import org.branchgraph.core.cluster.status.Census;
 import org.branchgraph.core.log.Member;
+import org.branchgraph.core.log.Voters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +51,17 @@ record Casualties(CatalogView view, List<String> answering, Set<String> lost) {
   }
 
   boolean takeMajorityOf(List<Member> members) {
-    return 2 * members.stream().filter(this::isGone).count() >= members.size();
+    return takeQuorumOf(Voters.of(members));
+  }
+
+  /** In a move, the member that is off the row may vote. Only the replicas know. */
+  boolean mayHaveStopped(Shard row) {
+    return takeMajorityOf(row.getMembersList())
+        || takeMajorityOf(GroupChanges.running(row, GroupChanges.of(view, row.getId())));
+  }
+
+  boolean takeQuorumOf(Voters voters) {
+    return !voters.isQuorum(voter -> !isGone(voter));
   }
 
   /** Null if each of the nodes answers or is lost. */

@@ -21,6 +21,7 @@ import org.branchgraph.core.cluster.status.Census;
 import org.branchgraph.core.cluster.status.NodeSurvey;
 import org.branchgraph.core.log.Replication;
 import org.branchgraph.core.log.StateMachine;
+import org.branchgraph.core.log.Voters;
 import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Protos;
@@ -148,14 +149,18 @@ public final class Inventories {
     if (machine.appliedIndex() == 0) {
       return ReplicaInventory.getDefaultInstance();
     }
+    Voters voters = site.log(group).voters();
     ReplicaInventory.Builder found =
         ReplicaInventory.newBuilder()
             .setGroup(group)
             .setMember(tenancy.getMember())
             .setRevival(tenancy.getRevival())
-            .addAllVoters(site.log(group).members())
+            .addAllVoters(voters.all())
             .setLeads(site.led().contains(group))
             .setAppliedIndex(machine.appliedIndex());
+    if (voters.isJoint()) {
+      found.setReplacement(voters.replacement());
+    }
     if (machine instanceof Replica replica) {
       found
           .setFrom(replica.shard().getFrom())

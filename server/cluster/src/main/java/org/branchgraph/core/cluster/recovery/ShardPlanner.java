@@ -12,6 +12,7 @@ import org.branchgraph.core.cluster.GroupChanges;
 import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.log.Member;
+import org.branchgraph.core.log.Voters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,15 +125,19 @@ final class ShardPlanner {
 
   /** A child is born only on the nodes where its parent goes on. */
   private boolean hasLostMajority(Shard row, List<ReplicaInventory> replicas, List<Part> before) {
-    List<Member> voters = Collections.max(replicas, PROGRESS).getVotersList();
+    Voters voters = newestVoters(replicas);
     if (before.stream().allMatch(part -> part.survivor() == null)) {
-      return casualties.takeMajorityOf(voters)
+      return casualties.takeQuorumOf(voters)
           || (before.isEmpty()
               && casualties.takeMajorityOf(row.getMembersList())
               && !anyLeads(replicas));
     }
-    return 2 * replicas.stream().filter(each -> voters.contains(each.getMember())).count()
-        <= voters.size();
+    return !voters.isQuorum(replicas.stream().map(ReplicaInventory::getMember).toList()::contains);
+  }
+
+  static Voters newestVoters(List<ReplicaInventory> replicas) {
+    ReplicaInventory best = Collections.max(replicas, PROGRESS);
+    return new Voters(best.getVotersList(), best.getReplacement());
   }
 
   private static boolean anyLeads(List<ReplicaInventory> replicas) {
@@ -168,6 +173,7 @@ final class ShardPlanner {
         .setFrom(child.getFrom())
         .setTo(child.getTo())
         .clearVoters()
+        .clearReplacement()
         .addAllVoters(child.getMembersList())
         .clearAppliedIndex()
         .clearLastTerm()

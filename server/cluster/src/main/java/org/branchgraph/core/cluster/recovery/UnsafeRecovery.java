@@ -2,7 +2,6 @@ package org.branchgraph.core.cluster.recovery;
 
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -101,7 +100,7 @@ public final class UnsafeRecovery {
         census.groups().stream()
             .filter(group -> group.leader() == null)
             .map(group -> group.row)
-            .filter(row -> casualties.takeMajorityOf(row.getMembersList()))
+            .filter(casualties::mayHaveStopped)
             .toList();
     List<String> nodes =
         stopped.stream()
@@ -205,9 +204,7 @@ public final class UnsafeRecovery {
     List<ReplicaInventory> members = planner.replicasOf(row);
     return members.stream().noneMatch(ReplicaInventory::getLeads)
         && (casualties.takeMajorityOf(row.getMembersList())
-            || (!members.isEmpty()
-                && casualties.takeMajorityOf(
-                    Collections.max(members, ShardPlanner.PROGRESS).getVotersList())));
+            || (!members.isEmpty() && casualties.takeQuorumOf(ShardPlanner.newestVoters(members))));
   }
 
   /** A node that has retired holds nothing. */

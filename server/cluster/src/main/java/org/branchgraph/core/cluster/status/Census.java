@@ -20,6 +20,7 @@ import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.cluster.ReplicaReport;
 import org.branchgraph.core.cluster.Rules;
 import org.branchgraph.core.log.Member;
+import org.branchgraph.core.log.Voters;
 import org.jspecify.annotations.Nullable;
 
 /** A version of the catalog, beside what the nodes that answered a survey said. */
@@ -77,7 +78,7 @@ public final class Census {
     }
 
     public boolean hasMajority() {
-      return leader != null && 2 * behind().size() < row.getMembersCount();
+      return leader != null && Voters.of(row.getMembersList()).isQuorum(this::isCaughtUp);
     }
 
     public double commitsPerSecond() {
@@ -198,7 +199,7 @@ public final class Census {
   public List<Integer> electing() {
     return groups().stream()
         .filter(group -> group.leader == null)
-        .filter(group -> 2 * group.reports.size() > group.row.getMembersCount())
+        .filter(group -> Voters.of(group.row.getMembersList()).isQuorum(group.reports::containsKey))
         .map(Group::id)
         .toList();
   }
