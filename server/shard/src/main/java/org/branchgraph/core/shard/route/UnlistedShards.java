@@ -115,6 +115,8 @@ final class UnlistedShards {
         byStart.put(before.getKey(), before.getValue().toBuilder().setTo(child.getFrom()).build());
       }
     }
-    return byStart.values().stream().filter(row -> !Objects.equals(row, copy.shard(row.getId()))).toList();
+    return byStart.values().stream()
+        .filter(row -> !Objects.equals(row, copy.shard(row.getId())))
+        .toList();
   }
 }
