@@ -53,7 +53,7 @@ My first search of a replacement had 11 states. A member that is no founder gets
 | Planted bug | Found by |
 | --- | --- |
 | Only the new voters count | `SearchTest`; also a rule that `OldDiskModelTest` leaves out |
-| Only the former voters count | The same |
+| Only the former voters count | `SearchTest`. The model misses it with one founder, and four members are too many |
 | Either majority will do | `SearchTest` |
 | Votes go by the new voters alone | `SearchTest` |
 | `Inquiry` misses the pair | `OldDiskModelTest` |

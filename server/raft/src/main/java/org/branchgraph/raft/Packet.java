@@ -111,7 +111,7 @@ public final class Packet {
 
   private static boolean changesVoters(Append append) {
     for (int i = 0; i < append.getEntriesCount(); i++) {
-      if (append.getEntries(i).getVotersCount() > 0) {
+      if (append.getEntries(i).getVotersCount() > 0 || append.getEntries(i).hasReplacement()) {
         return true;
       }
     }

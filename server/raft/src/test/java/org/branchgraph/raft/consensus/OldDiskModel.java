@@ -34,7 +34,6 @@ final class OldDiskModel {
     LEARNERS_SET_NO_FLOOR,
     COMMIT_FROM_THE_CHANGE_ON,
     MAJORITY_BEFORE_REPLACEMENT,
-    MAJORITY_AFTER_REPLACEMENT,
     TESTIMONY_NAMES_REPLACEMENT
   }
 
@@ -542,7 +541,7 @@ final class OldDiskModel {
 
   private boolean isQuorum(int set, Config voters) {
     return (isMajority(set, voters.before()) || !rules.contains(Rule.MAJORITY_BEFORE_REPLACEMENT))
-        && (isMajority(set, voters.after()) || !rules.contains(Rule.MAJORITY_AFTER_REPLACEMENT));
+        && isMajority(set, voters.after());
   }
 
   private static boolean isMajority(int set, int voters) {

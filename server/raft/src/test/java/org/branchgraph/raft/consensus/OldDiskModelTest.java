@@ -49,7 +49,6 @@ class OldDiskModelTest {
     "LEARNERS_SET_NO_FLOOR, 4 3 1 1 0 0, a majority goes on",
     "COMMIT_FROM_THE_CHANGE_ON, 3 2 2 1 1 0, leader completeness",
     "MAJORITY_BEFORE_REPLACEMENT, 4 3 2 0 0 1, leader completeness",
-    "MAJORITY_AFTER_REPLACEMENT, 2 1 2 0 1 1, leader completeness",
     "TESTIMONY_NAMES_REPLACEMENT, 4 3 1 0 0 1, a majority goes on"
   })
   void everyRuleIsNeeded(Rule omitted, String bounds, String broken) {
