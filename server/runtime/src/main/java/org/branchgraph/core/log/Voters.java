@@ -18,9 +18,9 @@ import org.branchgraph.core.runtime.Invariants;
  * @param all includes both members of a replacement
  * @param replacement empty if none is under way
  */
-public record Voters(List<Member> all, Replacement replacement) {
+public record Voters(List<Member> all, VoterReplacement replacement) {
   public static Voters of(List<Member> members) {
-    return new Voters(members, Replacement.getDefaultInstance());
+    return new Voters(members, VoterReplacement.getDefaultInstance());
   }
 
   public boolean isJoint() {
@@ -59,7 +59,7 @@ public record Voters(List<Member> all, Replacement replacement) {
     Invariants.check(contains(leaving), "a voter is replaced");
     return new Voters(
         with(joining).all,
-        Replacement.newBuilder().setLeaving(leaving).setJoining(joining).build());
+        VoterReplacement.newBuilder().setLeaving(leaving).setJoining(joining).build());
   }
 
   /** During a replacement only its two members can go, which completes it or takes it back. */
