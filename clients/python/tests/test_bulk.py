@@ -234,9 +234,11 @@ def test_a_small_heap_takes_and_returns_entities_near_their_limit(tmp_path: Path
         cluster.down()
 
 
-@pytest.mark.parametrize("seed", [random.randrange(1 << 30) for _ in range(2)])
-def test_large_frames_do_what_their_rows_would(branch: Branch, seed: int) -> None:
+@pytest.mark.parametrize("turn", range(2))
+def test_large_frames_do_what_their_rows_would(branch: Branch, turn: int) -> None:
     """Along a chain of forks, each of which deletes and creates some of the entities."""
+    seed = random.randrange(1 << 30)
+    print("seed", seed)
     dice = random.Random(seed)
     ids = filled(branch, 1500)
     model: dict[str, dict[str, Any]] = {id: {"number": number} for number, id in enumerate(ids)}
