@@ -18,7 +18,9 @@ Clients draw their nodes, ids and waits from a source of their own, and polls of
 **What stays the same,** as `RandomSourceTest` shows: each user's choices, the faults that are drawn, and the delays and losses on a link whose own frames are the same.
 **What does not.** A new message delays its two lanes, and elections and races may then go otherwise. A user who draws inside a retried transaction, or picks among what it has read, follows those outcomes. So a seed keeps a bug of its history, but a race still needs a staged test.
 
-**The pinned seeds.** The change gave every seed a new schedule once more, so I undid three fixes to see whether their tests still failed.
+**What failed.** Three of about 1,700 tests failed on their new schedules. Two demanded [one of two right outcomes](../measurements/changed-tests.md), and one met [an open bug](../bugs/sync/heir-lacks-unpinned-bases.md) in a new form.
+
+**The pinned seeds.** Every seed got a new schedule, so I undid three fixes to see whether their tests still failed.
 
 | Fix undone | Test | Result |
 | --- | --- | --- |

@@ -119,6 +119,27 @@ class RestoredRelativesTest {
   }
 
   @Test
+  @KnownIssue(
+      cause = "the records of sweeps, which prove a deletion, are in no backup",
+      failsWith = "in the heir.*deleted or collected")
+  void soItDoesOnceItsBackupsStampIsNoLongerKept() {
+    play(
+        site -> {
+          Restore backup = backUp(site);
+          site.remove("main", "r0");
+          finish(site, load(site, backup, "monday"), "monday");
+          forgetEarlierBackups(site);
+
+          Site heir = site.restoredAs("heir");
+
+          assertThat(new Merges(site).merge("main", "monday").getConflictsList()).isEmpty();
+          assertThat(new Merges(heir).merge("main", "monday").getConflictsList())
+              .as("the conflicts in the heir")
+              .isEmpty();
+        });
+  }
+
+  @Test
   void twoRestoresOfOneBranchDoNotDisturbEachOther() {
     play(
         site -> {

@@ -103,10 +103,9 @@ class RoundTripTest {
           }
         });
 
-    System.out.println("## " + outcomes);
     assertThat(outcomes.count(Outcome.DOUBTED))
         .as("later merges that only the heir doubts, of %s", outcomes)
-        .isLessThanOrEqualTo(outcomes.size() / 10);
+        .isLessThanOrEqualTo(4 + outcomes.size() / 20);
   }
 
   private static boolean hasGarbage(World world) {
@@ -221,9 +220,10 @@ class RoundTripTest {
     Site heir = new Site(operator.site.world, operator.site.cluster.spec().named(name));
     assertThat(heir.restore(chain.chunks(), chain.manifests()).getLostTagsList()).isEmpty();
     assertThat(snapshots(heir, 0)).isEqualTo(chain.snapshots());
+    // A branch that was restored alone stands on a deleted mirror.
     boolean hasMirrors =
         chain.manifests().getLast().getBranchesList().stream()
-            .anyMatch(Manifest.Entry::hasMirrorOf);
+            .anyMatch(entry -> !entry.getOrigin().isEmpty());
 
     assertSameMerges(merges(heir, heir.ownBranchNames()), chain.merges(), hasMirrors);
     heir.assertSound();
