@@ -119,7 +119,9 @@ class SlowNodesTest {
       world.sleep(4000);
       successor.host().setMessageMicros(MESSAGE_MICROS);
       load.await();
-      assertThat(errors.elementSet()).as("other errors").isSubsetOf(ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN);
+      assertThat(errors.elementSet())
+          .as("other errors")
+          .isSubsetOf(ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN);
       assertThat(errors.entrySet()).as("after the kill").isEmpty();
     }
 
