@@ -47,7 +47,6 @@ final class Attempt {
   private final List<Read> reads = new ArrayList<>();
   private final List<Write> writes = new ArrayList<>();
   private final List<Pending> pending = new ArrayList<>();
-  private long snapshot;
   private long snapshotAgeNanos;
   private long slowestCallNanos;
   private Cells.@Nullable Guest guest;
@@ -133,16 +132,27 @@ final class Attempt {
 
   private void answered(List<Read> answer, int writesBefore) {
     answer.forEach(read -> reads.add(new Read(read.cell(), read.value(), writesBefore)));
+    snapshotAgeNanos = tx.snapshotAge().toNanos();
+    // Asking mends a strong snapshot's stamp, so half of those are only looked at after the end.
+    if (level != Level.STRONG || id % 2 == 0) {
+      timed(tx::snapshot);
+    }
+  }
+
+  private long snapshotAfterEnd() {
+    if (reads.isEmpty()) {
+      return 0;
+    } else if (level == Level.RESTORED) {
+      return demanded; // A restored cluster has stamps of its own.
+    } else if (level != Level.STRONG) {
+      return tx.snapshot();
+    }
     try {
-      snapshot = timed(tx::snapshot);
-    } catch (BranchgraphException unmoved) {
-      // Asking can move a strong snapshot. Once that has failed, it gives the stamp of the reads.
-      snapshot = tx.snapshot();
-      throw unmoved;
-    } finally {
-      // A restored cluster has stamps of its own.
-      snapshot = level == Level.RESTORED ? demanded : snapshot;
-      snapshotAgeNanos = tx.snapshotAge().toNanos();
+      long shown = tx.snapshot();
+      recorder.history().add(new Event.StrongSnapshot(id, branch, began, shown));
+      return shown;
+    } catch (BranchgraphException withheld) {
+      return tx.readsHoldAt();
     }
   }
 
@@ -178,6 +188,7 @@ final class Attempt {
   }
 
   private void record(Outcome outcome, long stamp) {
+    long snapshot = snapshotAfterEnd();
     var txn =
         new Txn(
             id,

@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.bench.Findings;
@@ -18,6 +19,7 @@ import org.branchgraph.bench.Mirrors;
 import org.branchgraph.bench.Patience;
 import org.branchgraph.bench.Tasks;
 import org.branchgraph.client.Branch;
+import org.branchgraph.client.BranchgraphException;
 import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.Isolation;
@@ -201,19 +203,35 @@ public final class Transactions implements AutoCloseable {
     long demanded = level == Level.PAST || kind == 10 ? slot.recentStamp() : 0;
     int edits = level == Level.PAST ? 0 : Math.max(0, random.nextInt(-1, 4));
     int reads = random.nextInt(edits == 0 ? 1 : 0, 3);
+    Consumer<Attempt> body =
+        attempt -> {
+          IntStream.range(0, reads).forEach(i -> readSome(attempt, random));
+          IntStream.range(0, edits).forEach(i -> attempt.edit(cells::edit, random));
+          if (edits > 0 && random.nextInt(5) == 0) {
+            attempt.editGuest(cells, random);
+          }
+        };
     long stamp =
-        begin(client, slot, level, demanded)
-            .run(
-                attempt -> {
-                  IntStream.range(0, reads).forEach(i -> readSome(attempt, random));
-                  IntStream.range(0, edits).forEach(i -> attempt.edit(cells::edit, random));
-                  if (edits > 0 && random.nextInt(5) == 0) {
-                    attempt.editGuest(cells, random);
-                  }
-                });
+        kind < 3 ? runStrongly(client, slot, body) : begin(client, slot, level, demanded).run(body);
     if (stamp != 0 && edits > 0) {
       slot.committed(stamp);
     }
+  }
+
+  /** Only in {@code run} does a strong snapshot of few shards leave out those that go unread. */
+  private long runStrongly(String client, Shelf.Slot slot, Consumer<Attempt> body) {
+    Branch branch = branchOf(client, slot);
+    try {
+      return branch.run(
+          Isolation.STRONG,
+          tx -> new Attempt(recorder, client, branch.name(), Level.STRONG, 0, tx).run(body));
+    } catch (BranchgraphException recorded) {
+      return 0;
+    }
+  }
+
+  private Branch branchOf(String client, Shelf.Slot slot) {
+    return Objects.requireNonNull(clients.get(client)).branch(slot.branch().info());
   }
 
   private Runnable pipeline(String client, Shelf.Slot slot, SplittableRandom random) {
@@ -247,7 +265,7 @@ public final class Transactions implements AutoCloseable {
   }
 
   private Attempt begin(String client, Shelf.Slot slot, Level level, long demanded) {
-    Branch branch = Objects.requireNonNull(clients.get(client)).branch(slot.branch().info());
+    Branch branch = branchOf(client, slot);
     Isolation isolation = level == Level.STRONG ? Isolation.STRONG : Isolation.WEAK;
     Transaction tx =
         level == Level.PAST
