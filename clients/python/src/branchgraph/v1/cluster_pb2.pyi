@@ -164,16 +164,20 @@ class QuarantinedBranch(_message.Message):
     def __init__(self, name: _Optional[str] = ..., kept_stamp: _Optional[int] = ...) -> None: ...
 
 class RetireRequest(_message.Message):
-    __slots__ = ["cancel", "node", "request_id", "ticket"]
+    __slots__ = ["cancel", "lost", "node", "others", "request_id", "ticket"]
     CANCEL_FIELD_NUMBER: _ClassVar[int]
+    LOST_FIELD_NUMBER: _ClassVar[int]
     NODE_FIELD_NUMBER: _ClassVar[int]
+    OTHERS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     TICKET_FIELD_NUMBER: _ClassVar[int]
     cancel: bool
+    lost: bool
     node: str
+    others: _containers.RepeatedScalarFieldContainer[str]
     request_id: int
     ticket: _changes_pb2.Ticket
-    def __init__(self, node: _Optional[str] = ..., cancel: bool = ..., request_id: _Optional[int] = ..., ticket: _Optional[_Union[_changes_pb2.Ticket, _Mapping]] = ...) -> None: ...
+    def __init__(self, node: _Optional[str] = ..., cancel: bool = ..., others: _Optional[_Iterable[str]] = ..., lost: bool = ..., request_id: _Optional[int] = ..., ticket: _Optional[_Union[_changes_pb2.Ticket, _Mapping]] = ...) -> None: ...
 
 class Revival(_message.Message):
     __slots__ = ["branches", "kept_stamp", "kept_unix_millis", "obstacle", "shard", "survivor"]
@@ -192,12 +196,14 @@ class Revival(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., survivor: _Optional[str] = ..., obstacle: _Optional[str] = ..., kept_stamp: _Optional[int] = ..., kept_unix_millis: _Optional[int] = ..., branches: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class RevivalList(_message.Message):
-    __slots__ = ["quarantined", "revivals"]
+    __slots__ = ["quarantined", "revivals", "wait_millis"]
     QUARANTINED_FIELD_NUMBER: _ClassVar[int]
     REVIVALS_FIELD_NUMBER: _ClassVar[int]
+    WAIT_MILLIS_FIELD_NUMBER: _ClassVar[int]
     quarantined: _containers.RepeatedCompositeFieldContainer[QuarantinedBranch]
     revivals: _containers.RepeatedCompositeFieldContainer[Revival]
-    def __init__(self, revivals: _Optional[_Iterable[_Union[Revival, _Mapping]]] = ..., quarantined: _Optional[_Iterable[_Union[QuarantinedBranch, _Mapping]]] = ...) -> None: ...
+    wait_millis: int
+    def __init__(self, revivals: _Optional[_Iterable[_Union[Revival, _Mapping]]] = ..., quarantined: _Optional[_Iterable[_Union[QuarantinedBranch, _Mapping]]] = ..., wait_millis: _Optional[int] = ...) -> None: ...
 
 class ReviveRequest(_message.Message):
     __slots__ = ["accept_loss", "lost", "spared"]

@@ -6,19 +6,23 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Optional as _Op
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class LostNode(_message.Message):
-    __slots__ = ["node"]
+    __slots__ = ["node", "others"]
     NODE_FIELD_NUMBER: _ClassVar[int]
+    OTHERS_FIELD_NUMBER: _ClassVar[int]
     node: str
-    def __init__(self, node: _Optional[str] = ...) -> None: ...
+    others: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, node: _Optional[str] = ..., others: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class LostNodeReply(_message.Message):
-    __slots__ = ["quarantined", "released", "running", "unreached"]
+    __slots__ = ["others_running", "quarantined", "released", "running", "unreached"]
+    OTHERS_RUNNING_FIELD_NUMBER: _ClassVar[int]
     QUARANTINED_FIELD_NUMBER: _ClassVar[int]
     RELEASED_FIELD_NUMBER: _ClassVar[int]
     RUNNING_FIELD_NUMBER: _ClassVar[int]
     UNREACHED_FIELD_NUMBER: _ClassVar[int]
+    others_running: _containers.RepeatedScalarFieldContainer[str]
     quarantined: _containers.RepeatedScalarFieldContainer[str]
     released: int
     running: bool
     unreached: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, released: _Optional[int] = ..., running: bool = ..., unreached: _Optional[_Iterable[str]] = ..., quarantined: _Optional[_Iterable[str]] = ...) -> None: ...
+    def __init__(self, released: _Optional[int] = ..., running: bool = ..., unreached: _Optional[_Iterable[str]] = ..., quarantined: _Optional[_Iterable[str]] = ..., others_running: _Optional[_Iterable[str]] = ...) -> None: ...

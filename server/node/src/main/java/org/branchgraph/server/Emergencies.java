@@ -57,6 +57,16 @@ final class Emergencies implements RaftReplication.Alarms {
     restart("Restarting to repair the store", evidence, folder::suspectStore);
   }
 
+  /** The next start finds the generation changed, and doubts the folder. */
+  synchronized void resumedFromSnapshot() {
+    try {
+      LOG.warn("Restarting, since this machine was loaded from a snapshot");
+      Restart.now();
+    } catch (Throwable e) {
+      halt("Could not restart; start the node again", e);
+    }
+  }
+
   /** Leaves word for the next start. */
   private interface Note {
     void write(String evidence) throws IOException;

@@ -29,7 +29,8 @@ record Machinery(
     SetAside setAside,
     RaftReplication replication,
     Lanes lanes,
-    HeapBudget heap)
+    HeapBudget heap,
+    VmGeneration generation)
     implements Closeable {
 
   /** The store's native library must have been loaded. The lanes are not started. */
@@ -38,6 +39,7 @@ record Machinery(
       Certificates certificates,
       DataFolder folder,
       Tallies tallies,
+      VmGeneration generation,
       int laneCount,
       long storeBytes,
       RaftReplication.Alarms alarms)
@@ -54,14 +56,14 @@ record Machinery(
     RocksStore store = RocksStore.open(folder.store(), storeBytes, cores, Descriptors.FOR_STORE);
     Wires wires =
         new Wires(
-            transport.network(Traffic.LOG),
-            transport.network(Traffic.PULSE),
-            transport.network(Traffic.BULK));
+            generation.guard(transport.network(Traffic.LOG)),
+            generation.guard(transport.network(Traffic.PULSE)),
+            generation.guard(transport.network(Traffic.BULK)));
     var replication =
         new RaftReplication(
             new LocalFolder(folder.log(), tallies, folder.holdsOnlyCopy()), wires, store, alarms);
     return new Machinery(
-        transport, store, new SetAsideFolders(folder, store), replication, lanes, heap);
+        transport, store, new SetAsideFolders(folder, store), replication, lanes, heap, generation);
   }
 
   /** Makes the node, whose peers are accepted from now on. */
@@ -81,6 +83,7 @@ record Machinery(
         setAside,
         replication,
         () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
+        generation::requireSame,
         new SecureRandom(),
         ClusterVersion.SPOKEN);
   }

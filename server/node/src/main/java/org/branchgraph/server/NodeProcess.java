@@ -6,6 +6,7 @@ import com.google.common.base.Throwables;
 import io.netty.util.ResourceLeakDetector;
 import java.io.IOError;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -129,20 +130,25 @@ public final class NodeProcess {
     if (folder.isStoreSuspect()) {
       new StoreRepair(folder, settings.storeBytes()).run();
     }
+    Path tally = notes.tallyIn(settings.memoryDir());
+    VmGeneration generation = VmGeneration.open(settings.vmclock(), emergencies::resumedFromSnapshot);
+    generation.breakSealOfAnother(tally);
     Machinery machinery =
         Machinery.open(
             address,
             credentials.forPeers,
             folder,
             new Tallies(
-                notes.tallyIn(settings.memoryDir()),
+                tally,
                 notes.tallyOf(folder),
                 settings.trustsDiskAfterBoot()),
+ generation,
             settings.lanes(),
             settings.storeBytes(),
             emergencies);
     store = machinery.store();
     lanes = machinery.lanes();
+    generation.watch(lanes.all().getFirst());
     node = machinery.newNode(nodeSettings);
     HeapGuard.start(node.heap());
     node.warmUpWith(new Rehearsal(folder, settings.clientTls()));

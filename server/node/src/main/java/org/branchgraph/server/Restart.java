@@ -20,7 +20,6 @@ import java.util.stream.Stream;
  * Replaces this process by a fresh run of the same command. Unlike winding down threads and native
  * state one by one, that leaves nothing behind; and unlike exiting, it needs no supervisor.
  */
-@SuppressWarnings("restricted")
 final class Restart {
   private static final int F_SETFD = 2;
   private static final int FD_CLOEXEC = 1;
@@ -30,7 +29,7 @@ final class Restart {
 
   /** Returns only by throwing. */
   static void now() throws Throwable {
-    MethodHandle execv = function("execv", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
+    MethodHandle execv = Libc.function("execv", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
     Arena arena = Arena.global();
     List<String> command = command();
     MemorySegment arguments = arena.allocate(ADDRESS, command.size() + 1);
@@ -51,7 +50,7 @@ final class Restart {
   /** Or the new run would find its own ports taken. */
   private static void closeFilesOnExec() throws Throwable {
     MethodHandle fcntl =
-        function(
+        Libc.function(
             "fcntl",
             FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
             Linker.Option.firstVariadicArg(2));
@@ -64,11 +63,5 @@ final class Restart {
         }
       }
     }
-  }
-
-  private static MethodHandle function(
-      String name, FunctionDescriptor signature, Linker.Option... options) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
   }
 }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param notesDir for what the node notes outside the volume of its folder
  * @param memoryDir for what must outlast the process, but not a boot
+ * @param vmclock the device with the hypervisor's generation counter, which need not exist
  * @param trustsDiskAfterBoot see {@link org.branchgraph.raft.wal.Tallies}
  * @param credentials this host's folder of {@link Credentials}
  * @param clientTls whether clients and browsers are served over TLS
@@ -26,6 +27,7 @@ public record ServerSettings(
     Path dir,
     Path notesDir,
     Path memoryDir,
+    Path vmclock,
     boolean trustsDiskAfterBoot,
     Path credentials,
     Address address,

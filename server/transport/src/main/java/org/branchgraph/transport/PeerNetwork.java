@@ -42,6 +42,11 @@ final class PeerNetwork implements Network {
   }
 
   @Override
+  public void probe(String node, Runnable ifRefused) {
+    transport.probe(node, ifRefused);
+  }
+
+  @Override
   public void listen(Listener listener) {
     this.listener = listener;
   }

@@ -10,7 +10,9 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.unix.Socket;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -35,6 +37,9 @@ public final class Transport implements AutoCloseable {
 
   static final long HANDSHAKE_MILLIS_MAX = 10_000;
   private static final long QUEUED_BYTES_MAX = 256 << 20;
+
+  /** Well below the kernel's own timeout, which Java reports just as it does a refusal. */
+  private static final int PROBE_MILLIS = 1000;
 
   private final String self;
   private final InetSocketAddress address;
@@ -164,6 +169,20 @@ public final class Transport implements AutoCloseable {
             (remote, malformed) ->
                 approach(new Dial(handshakes, links, connection, dial -> connect(remote, dial))),
             handshakes);
+  }
+
+  void probe(String node, Runnable ifRefused) {
+    lookups.execute(
+        () -> {
+          try (var socket = new java.net.Socket(Proxy.NO_PROXY)) {
+            socket.bind(new InetSocketAddress(address.getAddress(), 0));
+            socket.connect(resolve(node), PROBE_MILLIS);
+          } catch (ConnectException refused) {
+            ifRefused.run();
+          } catch (IOException silent) {
+            // It may be cut off.
+          }
+        });
   }
 
   private void approach(Dial dial) {

@@ -136,6 +136,14 @@ final class NodeCommand implements Callable<Integer> {
   private @Nullable Path memoryDir;
 
   @Option(
+      names = "--vmclock",
+      paramLabel = "FILE",
+      description =
+          "The device by which a hypervisor shows that this machine was loaded from a snapshot."
+              + " Default: /dev/vmclock0, if it exists.")
+  private Path vmclock = Path.of("/dev/vmclock0");
+
+  @Option(
       names = "--trust-disk-after-boot",
       description =
           "After a boot, go on with a majority instead of waiting for every replica. Loses commits"
@@ -177,6 +185,7 @@ final class NodeCommand implements Callable<Integer> {
         dir,
         notesDir,
         memoryDir != null ? memoryDir : defaultMemoryDir(),
+        vmclock,
         trustsDiskAfterBoot,
         credentials,
         address,

@@ -1,12 +1,16 @@
 package org.branchgraph.cli;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.branchgraph.api.AcceptBranchesRequest;
 import org.branchgraph.api.ClusterGrpc;
@@ -28,10 +32,13 @@ import picocli.CommandLine.Parameters;
             + " branches that a revival has quarantined.")
 final class ReviveCommand extends ClientCommand {
   private static final int BRANCHES_NAMED_MAX = 8;
+  private static final Duration WAIT_STEP = Duration.ofSeconds(10);
+  private static final String WAIT =
+      "A lost node may only be cut off. The revival waits until it can take no more commits: %s s.";
   private static final String WARNING =
       """
       Acknowledged commits may be lost. The branches named will be quarantined until you accept what is left of them.
-      Switch the lost nodes off first: if they are only cut off, they go on taking commits that the cluster never gets.
+      Switch the lost nodes off first: if they are only cut off, the cluster never gets the commits that they take.
       Nothing has been changed. To go ahead, add --accept-loss.""";
   private static final String AFTERWARDS =
       """
@@ -123,7 +130,7 @@ final class ReviveCommand extends ClientCommand {
           .filter(each -> !each.getObstacle().isEmpty())
           .forEach(each -> request.addSpared(each.getShard()));
       request.setAcceptLoss(true);
-      report = outcome(report, node.apply(request.build()));
+      report = outcome(report, afterWait(() -> node.apply(request.build())));
       done = report.getRevivalsList().stream().allMatch(each -> each.getObstacle().isEmpty());
     }
     String lines =
@@ -132,7 +139,29 @@ final class ReviveCommand extends ClientCommand {
             .collect(Collectors.joining("\n"));
     String advice =
         acceptLoss ? AFTERWARDS + "\n\n" + quarantine(report, BRANCHES_NAMED_MAX) : WARNING;
+    if (report.getWaitMillis() > 0) {
+      advice = describeWait(report) + "\n" + advice;
+    }
     output.result(ProtoJson.of(report), anyPossible(report) ? lines + "\n\n" + advice : lines);
+  }
+
+  private RevivalList afterWait(Supplier<RevivalList> attempt) {
+    RevivalList reply = attempt.get();
+    boolean waited = false;
+    for (; reply.getWaitMillis() > 0; reply = attempt.get()) {
+      waited = true;
+      output.progress(describeWait(reply));
+      Uninterruptibles.sleepUninterruptibly(
+          Comparators.min(WAIT_STEP, Duration.ofMillis(reply.getWaitMillis())));
+    }
+    if (waited && reply.getRevivalsCount() == 0) {
+      throw new Failure("no shard lacks its majority any more; see `status`");
+    }
+    return reply;
+  }
+
+  private static String describeWait(RevivalList list) {
+    return WAIT.formatted(Math.ceilDiv(list.getWaitMillis(), 1000));
   }
 
   private static boolean anyPossible(RevivalList list) {

@@ -94,7 +94,7 @@ final class TokenCommand {
       String retired =
           token.getRetiredUnheardCount() == 0
               ? ""
-              : " These nodes were retired while silent, and have not heard: %s."
+              : " These retired nodes have not heard: %s."
                   .formatted(String.join(", ", token.getRetiredUnheardList()));
       output.result(
           ProtoJson.of(token), "Revoked token %s of %s.%s".formatted(id, token.getUser(), retired));

@@ -53,6 +53,9 @@ class PowerCutTest {
 
     assertThat(declared.exitCode()).as(declared.err()).isZero();
     assertThat(declared.out()).contains("not retired yet");
+    assertThat(declared.err()).contains("Quarantined", "main");
+    assertThat(run("branch", "fork", "early", "--from", "main").err()).contains("quarantined");
+    assertThat(run("revive", "--accept-branch", "*").exitCode()).isZero();
     awaitFork("later");
 
     cluster.node(2).start();

@@ -3,6 +3,8 @@ package org.branchgraph.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,7 +38,7 @@ class RetiredKeyTest {
   }
 
   @Test
-  void itsKeyIsShutOutOnceItHasStoppedAndUntilTheRetirementIsCancelled() {
+  void itsKeyIsShutOutOnceItHasStoppedAndItsHostReturnsWithANewOne() throws IOException {
     Cli.json("certs", "--dir", home.resolve("secrets"), STAYING + ":" + port, LEAVING + ":" + port);
     up(STAYING);
     LocalCluster leaving = up(LEAVING);
@@ -52,8 +54,14 @@ class RetiredKeyTest {
         .isTrue();
     assertThat(answersSurveys(node)).isFalse();
 
-    assertThat(run("retire", node, "--cancel").exitCode()).isZero();
+    assertThat(run("retire", node, "--cancel").err()).contains("shut out for good");
+
+    leaving.node(0).kill();
+    MoreFiles.deleteRecursively(home.resolve("secrets/hosts").resolve(LEAVING));
+    Cli.json("certs", "--dir", home.resolve("secrets"), node);
+    leaving.node(0).start();
     assertThat(Poll.until(PATIENCE, () -> answersSurveys(node))).isTrue();
+    assertThat(run("retire", node, "--cancel").exitCode()).isZero();
   }
 
   private boolean answersSurveys(String node) {

@@ -234,7 +234,7 @@ public final class Nemesis {
           && cluster.waitsFor(node)
           && unrepaired == node
           && anotherHasBooted(node)) {
-        ClientError.codeOf(() -> cluster.declareLost(node));
+        ClientError.codeOf(() -> cluster.declareLostAndAccept(node));
       }
       world.sleep(OPERATOR_MILLIS);
     }

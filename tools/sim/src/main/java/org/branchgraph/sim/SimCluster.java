@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.branchgraph.api.AcceptBranchesRequest;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.api.LostNode;
@@ -197,6 +198,20 @@ public final class SimCluster {
   public LostNodeReply declareLost(SimNode lost) {
     LostNode request = LostNode.newBuilder().setNode(lost.name()).build();
     return keyHolder(anyReadyBut(lost)).call(LostNodesGrpc.getDeclareLostMethod(), request);
+  }
+
+  /** As {@link #declareLost}, for an operator who knows that the others have only booted. */
+  public LostNodeReply declareLostAndAccept(SimNode lost) {
+    LostNodeReply reply = declareLost(lost);
+    if (reply.getQuarantinedCount() > 0) {
+      acceptAllBranches();
+    }
+    return reply;
+  }
+
+  public void acceptAllBranches() {
+    var request = AcceptBranchesRequest.newBuilder().addBranches("*");
+    client().call(ClusterGrpc.getAcceptBranchesMethod(), request.build());
   }
 
   /** Whether {@code status} asks the operator to start that node, or to declare it lost. */

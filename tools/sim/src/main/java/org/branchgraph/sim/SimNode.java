@@ -132,6 +132,7 @@ public final class SimNode implements Server {
                 host.setAside(),
                 replication.on(process, this::startAfresh),
                 host::wallMicros,
+                () -> {},
                 process.newRandom("secrets"),
                 release),
             settings);

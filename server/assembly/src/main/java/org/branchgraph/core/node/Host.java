@@ -17,6 +17,7 @@ import org.branchgraph.core.store.Store;
  * @param rejoinNetwork the only one that connects nodes whose {@link Identity#revival} differs
  * @param lanes at least one; the first is the control lane
  * @param wallMicros the machine's time since 1970, which may be wrong
+ * @param requireNotResumed ends the process if the machine has gone back to a snapshot under it
  * @param secrets the source of new tokens; must be thread-safe, and unpredictable outside tests
  * @param spoken the versions of the release that is installed
  */
@@ -29,5 +30,6 @@ public record Host(
     SetAside setAside,
     Replication replication,
     LongSupplier wallMicros,
+    Runnable requireNotResumed,
     RandomGenerator secrets,
     ClusterVersion spoken) {}

@@ -79,7 +79,7 @@ public final class Node {
     exchange = new Exchange(host.network(), host.lanes());
     Rpc rpc = exchange.endpointFor(Exchange.CONTROL_SLOT);
     catalog = new CatalogService(rpc, host.store(), settings.seeds());
-    tokenCopy = new TokenCopy(rpc, catalog, host.replication()::mayBeOld);
+    tokenCopy = new TokenCopy(rpc, catalog, host.replication()::mayBeOld, host.requireNotResumed());
     nodeTokenHash = settings.nodeTokenHash();
     clock = new ClusterClock(control, host.wallMicros());
     membership =
@@ -149,8 +149,10 @@ public final class Node {
         .replicas()
         .checkTokensWith(
             token -> {
+              long nanos = lane.nanos();
+              membership.lease().require(nanos);
               revocations.requireGood(token);
-              recentUsers.note(token, lane.nanos());
+              recentUsers.note(token, nanos);
             });
     laneParts.add(new Collector.LaneParts(gateway, services.replicas()));
     if (lane.equals(control)) {

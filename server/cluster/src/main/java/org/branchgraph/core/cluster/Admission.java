@@ -313,6 +313,7 @@ final class Admission {
     if (row.getDisk() != self.getDisk()) {
       // A retired node's address may be given to a new machine.
       row.setRetiring(row.getRetiring() && !row.getAbsent());
+      row.clearKnowsRetired();
       row.setFirstIncarnation(row.getLastIncarnation() + 1).setAbsent(false);
     }
     RetiredKeys.setCertificate(view, row, settings.certificate().getAsLong());

@@ -6,6 +6,8 @@ import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.branchgraph.api.AcceptBranchesRequest;
 import org.branchgraph.api.Accepted;
 import org.branchgraph.api.ClusterGrpc;
@@ -27,6 +29,7 @@ import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Quarantine;
@@ -106,8 +109,8 @@ public final class ClusterApi {
   }
 
   private LostNodeReply declareLost(Caller caller, LostNode request, Deadline deadline) {
-    LostNodeReply reply = membership.declareLost(lane, request.getNode(), deadline);
-    LOG.warn("User '{}' has declared {} lost", caller.user(), request.getNode());
+    LostNodeReply reply = membership.declareLost(lane, request, deadline);
+    LOG.warn("User '{}' has declared {} lost", caller.user(), String.join(", ", names(request.getNode(), request.getOthersList())));
     return reply;
   }
 
@@ -146,16 +149,35 @@ public final class ClusterApi {
   }
 
   private static void retire(ClientChange change, Catalog.Update update, RetireRequest request) {
-    NodeRow node = NodeRoster.find(update, request.getNode());
-    change.requireUnchanged(update, CatalogTable.NODES, node.getAddress());
+    List<NodeRow> nodes =
+        names(request.getNode(), request.getOthersList()).stream()
+            .map(name -> NodeRoster.find(update, name))
+            .distinct()
+            .toList();
+    nodes.forEach(node -> change.requireUnchanged(update, CatalogTable.NODES, node.getAddress()));
     int replicas = NodeRoster.rules(update).getReplicas();
-    long staying = NodeRoster.staying(update).stream().filter(other -> !other.equals(node)).count();
+    long staying = NodeRoster.staying(update).stream().filter(each -> !nodes.contains(each)).count();
     if (!request.getCancel() && staying < replicas) {
       throw INVALID_ARGUMENT.because(
           "without '%s' there would be %s nodes for %s replicas; add a node first"
-              .formatted(node.getName(), staying, replicas));
+              .formatted(
+                  nodes.stream().map(NodeRow::getName).collect(Collectors.joining("', '")), staying, replicas));
     }
-    NodeRoster.put(update, node.toBuilder().setRetiring(!request.getCancel()));
+    boolean lost = request.getLost() && ClusterVersion.isInForce(ClusterVersion.SINCE_0_5_0, update);
+    for (NodeRow node : nodes) {
+      NodeRow.Builder row = node.toBuilder().setRetiring(!request.getCancel());
+      if (request.getCancel()) {
+        RetiredKeys.requireGood(update, node);
+        row.clearLost().clearKnowsRetired();
+      } else if (lost) {
+        row.setLost(true);
+      }
+      NodeRoster.put(update, row);
+    }
+  }
+
+  private static List<String> names(String first, List<String> others) {
+    return Stream.concat(Stream.of(first), others.stream()).toList();
   }
 
   private static Shard unchangedGroup(ClientChange change, Catalog.Update update, int id) {

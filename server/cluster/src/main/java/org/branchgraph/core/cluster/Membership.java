@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.api.DiskUse;
+import org.branchgraph.api.LostNode;
 import org.branchgraph.api.LostNodeReply;
 import org.branchgraph.api.RevivalList;
 import org.branchgraph.api.ReviveRequest;
@@ -30,6 +31,8 @@ import org.branchgraph.core.cluster.hosting.Site;
 import org.branchgraph.core.cluster.hosting.SiteReports;
 import org.branchgraph.core.cluster.placement.Steward;
 import org.branchgraph.core.cluster.recovery.Inventories;
+import org.branchgraph.core.cluster.recovery.LeaseStops;
+import org.branchgraph.core.cluster.recovery.LostNodes;
 import org.branchgraph.core.cluster.recovery.Rejoining;
 import org.branchgraph.core.cluster.recovery.UnsafeRecovery;
 import org.branchgraph.core.cluster.status.Census;
@@ -86,6 +89,7 @@ public final class Membership {
   private final LostNodes lostNodes;
   private final Rejoining rejoining;
   private final Standing standing;
+  private final CommitLease lease;
   private final Vitals vitals;
   private final Waits waits;
   private final Duties duties;
@@ -109,6 +113,7 @@ public final class Membership {
     lane = rpc.lane();
     self = describe(parts, Math.max(1, exchange.endpoints().size() - 1));
     rows = new RowCache(parts.store().cache(), parts.settings().cacheBytes() / 8 * 7);
+    lease = new CommitLease(parts);
     catalogSite = new CatalogSite(rpc, parts.catalog());
     attend(catalogSite);
     admission = new Admission(parts, self, extraRows);
@@ -129,11 +134,14 @@ public final class Membership {
             inventories,
             parts.replication(),
             rejoining.interrupted());
-    reviver = new UnsafeRecovery(parts, inventories, rejoining, lostNodes::tellAll);
+    LeaseStops leaseStops = new LeaseStops(parts);
+    reviver = new UnsafeRecovery(parts, inventories, rejoining, lostNodes, leaseStops);
     waits = new Waits(lane, parts.catalog());
     duties = new Duties(lane, parts.catalog());
     steward = new Steward(lane, parts.catalog().on(lane), parts.clock(), survey);
     steward.register(duties);
+    leaseStops.register(duties);
+    RetiredKeys.register(duties, lane, parts.catalog().on(lane));
     new Heartbeat(lane, parts.catalog().on(lane), parts.clock()).register(duties);
     rpc.serve(NodeSurvey.REPORT, (slot, request) -> report(request));
     rpc.serve(Mover.WILL_LEAD, (slot, request) -> willLead());
@@ -176,7 +184,7 @@ public final class Membership {
   }
 
   private void attend(Site site) {
-    movers.add(new Mover(site, parts.catalog(), parts.clock()));
+    movers.add(new Mover(site, parts.catalog(), parts.clock(), lease::isHeld));
     reports.add(new SiteReports(lane, site));
   }
 
@@ -209,6 +217,10 @@ public final class Membership {
     return standing;
   }
 
+  public CommitLease lease() {
+    return lease;
+  }
+
   public Vitals vitals() {
     return vitals;
   }
@@ -239,6 +251,7 @@ public final class Membership {
     if (!known) {
       registered.await();
     }
+    lease.start();
     roomWatch.start();
     timeKeeper.start(hosting::start);
     movers.forEach(Mover::start);
@@ -328,9 +341,9 @@ public final class Membership {
   }
 
   /** For a fiber of any lane. */
-  LostNodeReply declareLost(Lane caller, String node, Deadline deadline) {
+  LostNodeReply declareLost(Lane caller, LostNode request, Deadline deadline) {
     return caller
-        .on(lane, () -> lostNodes.declare(node, new Deadline(lane, deadline.nanos())))
+        .on(lane, () -> lostNodes.declare(request, new Deadline(lane, deadline.nanos())))
         .await();
   }
 
@@ -338,7 +351,7 @@ public final class Membership {
     if (!joined || draining) {
       throw UNAVAILABLE.because("node " + self.getName() + " is starting or stopping");
     }
-    boolean unfit = warming.isUnderWay() || !hosting.underRepair().isEmpty();
+    boolean unfit = warming.isUnderWay() || !hosting.underRepair().isEmpty() || !lease.isHeld(lane.nanos());
     return Willingness.newBuilder().setWarming(unfit).build();
   }
 

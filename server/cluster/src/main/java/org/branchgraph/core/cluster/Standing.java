@@ -7,11 +7,15 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.CatalogTable;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.cluster.hosting.Hosting;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.store.Store;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * Keeps clients from a node that no longer speaks for its cluster. It lives on the control lane.
  *
  * <p>A revocation succeeds without the answer of a retired node. So such a node serves only under a
- * lease from the catalog, which ends before a revocation gives up waiting for it.
+ * lease from the catalog, which ends before a revocation gives up waiting for it. It says so in its
+ * row, since one that was retired while cut off knows nothing of that.
  */
 public final class Standing {
   private static final Logger LOG = LoggerFactory.getLogger(Standing.class);
@@ -32,6 +37,7 @@ public final class Standing {
   private final Lane lane;
   private final String self;
   private final CatalogService catalog;
+  private final Store store;
   private final BooleanSupplier isRetired;
   private final List<Runnable> watchers = new ArrayList<>();
   private volatile @Nullable Exclusion exclusion;
@@ -46,6 +52,7 @@ public final class Standing {
     lane = parts.rpc().lane();
     self = parts.rpc().self();
     catalog = parts.catalog();
+    store = parts.store();
     this.isRetired = isRetired;
     heardUntil = lane.deadline(0);
   }
@@ -89,18 +96,20 @@ public final class Standing {
         : null;
   }
 
-  private boolean isRetiring() {
-    return catalog.view().get(CatalogTable.NODES, self) instanceof NodeRow row && row.getRetiring();
+  private boolean isNeeded() {
+    return exclusion != null
+        || (catalog.view().get(CatalogTable.NODES, self) instanceof NodeRow row
+            && (row.getRetiring() || row.getLost()));
   }
 
   private void startRounds() {
-    if (rounds.isDone() && (isRetiring() || exclusion != null)) {
+    if (rounds.isDone() && isNeeded()) {
       rounds = lane.start(this::runRounds);
     }
   }
 
   private void runRounds() {
-    while (isRetiring() || exclusion != null) {
+    while (isNeeded()) {
       if (exclusion instanceof Exclusion current
           && (current.end().passed() || current.isRefuted().getAsBoolean())) {
         exclusion = null;
@@ -120,6 +129,28 @@ public final class Standing {
     catalog.on(lane).refresh(end);
     heardUntil = end.nanos() > heardUntil.nanos() ? end : heardUntil;
     updateLease();
+    correctRow(end);
+  }
+
+  private void correctRow(Deadline deadline) {
+    CatalogView view = catalog.view();
+    if (!(view.get(CatalogTable.NODES, self) instanceof NodeRow known)) {
+      return;
+    }
+    NodeRow.Builder right = known.toBuilder().clearLost().setKnowsRetired(lease != null);
+    if (ClusterVersion.isInForce(ClusterVersion.SINCE_0_5_0, view) && !right.build().equals(known)) {
+      // It must still know after a crash.
+      Hosting.flush(lane, store);
+      catalog
+          .on(lane)
+          .change(
+              deadline,
+              update -> {
+                if (NodeRoster.row(update, self).equals(known)) {
+                  NodeRoster.put(update, right);
+                }
+              });
+    }
   }
 
   private void updateLease() {

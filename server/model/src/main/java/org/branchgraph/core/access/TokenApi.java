@@ -28,6 +28,7 @@ import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.ClientChange;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.catalog.TokenRow;
@@ -82,32 +83,38 @@ public final class TokenApi {
   private TokenInfo revoke(Caller caller, RevokeTokenRequest request, Deadline deadline) {
     TokenInfo revoked =
         change(caller, request, deadline, update -> markRevoked(update, request.getId()));
-    // An operator who retires a silent node says that it is gone for good.
     Map<Boolean, List<NodeRow>> byGone =
         catalog.view().rows(CatalogTable.NODES, "").values().stream()
             .filter(node -> !node.getStopped())
-            .collect(Collectors.groupingBy(node -> node.getAbsent() && node.getRetiring()));
+            .collect(Collectors.groupingBy(node -> node.getAbsent() && servesNobodyUnheard(node)));
     List<NodeRow> gone = new ArrayList<>(byGone.getOrDefault(true, List.of()));
     List<NodeRow> unheard = new ArrayList<>();
     for (NodeRow silent :
         announcer.announce(
             byGone.getOrDefault(false, List.of()), deadline.within(ANNOUNCE_MILLIS))) {
-      (isRetired(silent) ? gone : unheard).add(silent);
+      (servesNobodyUnheard(silent) ? gone : unheard).add(silent);
     }
     if (!unheard.isEmpty()) {
       throw OUTCOME_UNKNOWN.because(
-          "token %s is revoked, but these nodes have not heard, and may still accept it: %s. Revoke it again when they are back, or retire those that are gone for good"
+          "token %s is revoked, but these nodes have not heard, and may still accept it: %s. Revoke it again when they are back, or run `branchgraph retire NODE --lost` for those that are gone for good"
               .formatted(revoked.getId(), String.join(", ", names(unheard))));
     }
     return revoked.toBuilder().addAllRetiredUnheard(names(gone)).build();
   }
 
-  /** It may have been stopped so lately that it is not marked absent yet. */
-  private boolean isRetired(NodeRow node) {
+  /**
+   * One that was retired while cut off does not know it, and serves on. Before the catalog records
+   * which is which, the retirement of a silent node counts as the word that it is gone.
+   */
+  private boolean servesNobodyUnheard(NodeRow node) {
+    if (ClusterVersion.isInForce(ClusterVersion.SINCE_0_5_0, catalog.view())) {
+      return node.getRetiring() && (node.getLost() || node.getKnowsRetired());
+    }
     return node.getRetiring()
-        && catalog.view().shards().stream()
-            .flatMap(shard -> shard.getMembersList().stream())
-            .noneMatch(member -> member.getNode().equals(node.getAddress()));
+        && (node.getAbsent()
+            || catalog.view().shards().stream()
+                .flatMap(shard -> shard.getMembersList().stream())
+                .noneMatch(member -> member.getNode().equals(node.getAddress())));
   }
 
   private static List<String> names(List<NodeRow> nodes) {

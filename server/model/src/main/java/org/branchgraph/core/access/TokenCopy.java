@@ -34,9 +34,11 @@ public final class TokenCopy {
   private final Rpc rpc;
   private final CatalogService catalog;
   private final BooleanSupplier folderMayBeOld;
+  private final Runnable requireNotResumed;
   private volatile boolean caughtUp;
 
-  public TokenCopy(Rpc rpc, CatalogService catalog, BooleanSupplier folderMayBeOld) {
+  public TokenCopy(Rpc rpc, CatalogService catalog, BooleanSupplier folderMayBeOld, Runnable requireNotResumed) {
+    this.requireNotResumed = requireNotResumed;
     this.rpc = rpc;
     this.catalog = catalog;
     this.folderMayBeOld = folderMayBeOld;
@@ -75,6 +77,7 @@ public final class TokenCopy {
   }
 
   private boolean isBelieved() {
+    requireNotResumed.run();
     return caughtUp || !folderMayBeOld.getAsBoolean();
   }
 

@@ -26,6 +26,12 @@ public interface Network {
    */
   boolean reaches(String node);
 
+  /**
+   * Opens a connection of its own, and runs the task, on any thread, if the node's machine refuses
+   * it. That shows that no process runs there, which silence does not. Never blocks.
+   */
+  void probe(String node, Runnable ifRefused);
+
   void listen(Listener listener);
 
   /** Called on any thread; must not block. */

@@ -185,7 +185,7 @@ public final class SimClient {
     return connection().now();
   }
 
-  World world() {
+  public World world() {
     return world;
   }
 

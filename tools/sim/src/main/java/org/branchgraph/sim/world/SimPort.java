@@ -37,6 +37,14 @@ final class SimPort implements Network {
   }
 
   @Override
+  public void probe(String node, Runnable ifRefused) {
+    SimNetwork network = process.host().world().network();
+    if (network.reaches(self(), node) && network.reaches(node, self()) && !reaches(node)) {
+      ifRefused.run();
+    }
+  }
+
+  @Override
   public void listen(Listener newListener) {
     listener = newListener;
   }

@@ -19,7 +19,16 @@ public record Admin(SimClient client) {
     return call(lost, false);
   }
 
+  /** As the command does, it asks again until the lost nodes' leases have run out. */
   public RevivalList revive(List<SimNode> lost) {
+    RevivalList reply = reviveIfDue(lost);
+    for (; reply.getWaitMillis() > 0; reply = reviveIfDue(lost)) {
+      client.world().sleep(reply.getWaitMillis());
+    }
+    return reply;
+  }
+
+  public RevivalList reviveIfDue(List<SimNode> lost) {
     return call(lost, true);
   }
 

@@ -46,7 +46,7 @@ class BootTest {
           assertThat(codeOf(cluster::status)).isEqualTo(ErrorCode.UNAVAILABLE);
           assertThat(cluster.waitsFor(third)).isTrue();
 
-          assertThat(cluster.declareLost(third).getReleased())
+          assertThat(cluster.declareLostAndAccept(third).getReleased())
               .isEqualTo(2 * cluster.replication().groups().size());
 
           create(cluster.client().branch("main"), "later", ENTITIES);

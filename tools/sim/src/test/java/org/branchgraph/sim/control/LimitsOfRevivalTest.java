@@ -1,50 +1,49 @@
 package org.branchgraph.sim.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.branchgraph.sim.client.ClientError.codeOf;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.branchgraph.api.ErrorCode;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** What a revival still loses, brings back or refuses. */
 class LimitsOfRevivalTest {
+  /** They are the catalog's majority too, and so hear what they would if the survivor had died. */
   @Test
-  @KnownIssue(
-      cause = "a majority cannot tell a revival from a dead minority",
-      failsWith = "the acknowledged commit")
-  void lostNodesThatWereOnlyCutOffAcknowledgeNothingThatIsSetAside() {
+  void aMajorityOfTheCatalogThatWasOnlyCutOffCommitsAndThenSetsItsDataAside() {
     Seeds.run(
-        1,
+        2,
         world -> {
           SimCluster cluster = Outages.filled(world, 3);
           SimNode survivor = cluster.node(0);
+          List<SimNode> lost = cluster.nodes().subList(1, 3);
           cluster.isolate(List.of(survivor));
           world.sleep(10_000);
-          Admin.at(cluster, survivor).reviveAndAccept(cluster.nodes().subList(1, 3));
-          ErrorCode refusal =
-              codeOf(() -> Checks.create(cluster.client(cluster.node(1)).branch("main"), "new", 1));
+          Admin.at(cluster, survivor).reviveAndAccept(lost);
+
+          Checks.create(cluster.client(cluster.node(1)).branch("main"), "new", 1);
           world.network().heal();
           world.sleep(30_000);
-          assertThat(Checks.entities(cluster.client(survivor).branch("main")))
-              .as("the acknowledged commit")
-              .isEqualTo(refusal == null ? 32 : 31);
+
+          assertThat(lost).allMatch(node -> node.host().disksLost() == 1);
+          for (SimNode node : cluster.nodes()) {
+            assertThat(Checks.entities(cluster.client(node).branch("main"))).isEqualTo(31);
+          }
         });
   }
 
   @Test
-  @KnownIssue(
-      cause = "the survivor cannot tell which of its last entries were committed",
-      failsWith = "what the majority had dropped")
-  void anEntryThatNeverCommittedDoesNotComeBack() {
+  void anEntryThatNeverCommittedIsAboveTheKeptStampAndAppearsOnlyIfAccepted() {
     Seeds.run(
         1,
         world -> {
@@ -59,10 +58,15 @@ class LimitsOfRevivalTest {
           assertThat(codeOf(dropped::commit)).isNotNull();
           assertThat(Checks.entities(cluster.client(lost.getFirst()).branch("main"))).isOne();
           lost.forEach(SimNode::crash);
-          Admin.at(cluster, survivor).reviveAndAccept(lost);
-          assertThat(Checks.entities(cluster.client().branch("main")))
-              .as("what the majority had dropped")
-              .isOne();
+          world.network().heal();
+          Admin admin = Admin.at(cluster, survivor);
+          long kept = admin.revive(lost).getQuarantined(0).getKeptStamp();
+
+          SimBranch main = cluster.client().branch("main");
+          assertThat(main.at(kept).get("dropped")).isNull();
+          assertThatThrownBy(() -> Checks.entities(main)).hasMessageContaining("quarantined");
+          admin.accept("main");
+          assertThat(Checks.entities(main)).isEqualTo(2);
         });
   }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.RetireRequest;
 import org.branchgraph.api.StatusQuery;
 import org.branchgraph.api.TokenRole;
 import org.branchgraph.sim.Seeds;
@@ -20,7 +21,6 @@ import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.client.SimUser;
 import org.branchgraph.sim.world.SimFolder;
 import org.branchgraph.sim.world.SimNetwork;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -89,65 +89,58 @@ class RevokedTokensTest {
         });
   }
 
-  @Test
-  @KnownIssue(
-      cause = "the tally goes back with the folder",
-      failsWith = "the revoked token's refusal")
-  void aMachineThatIsRolledBackWithItsMemoryAcceptsNoRevokedToken() {
-    Seeds.run(
-        1,
-        world -> {
-          SimCluster cluster = Outages.filled(world, 3);
-          SimNode node = cluster.node(0);
-          assertRefusedAfter(
-              cluster,
-              node,
-              restore -> {
-                restore.run();
-                node.host().folder().renew();
-              });
-        });
-  }
 
   @Test
-  @KnownIssue(
-      cause = "no message reaches it, and it must go on serving",
-      failsWith = "the revoked token's refusal")
-  void aNodeThatIsCutOffServesNoRevokedToken() {
+  void aNodeThatIsCutOffIsNamedAndServesTheTokenUntilItHears() {
     Seeds.run(
-        1,
+        2,
         world -> {
           SimCluster cluster = Outages.filled(world, 3);
           SimUser otto = SimUser.create(cluster.client(cluster.node(0)), "otto", TokenRole.READER);
           List<SimNode> side = List.of(cluster.node(2));
           SimBranch main = otto.via(side).branch("main");
           cluster.isolate(side);
-          assertThatThrownBy(otto::revoke).hasMessageContaining("may still accept it");
-          assertThat(codeOf(() -> main.weak().get("root")))
-              .as("the revoked token's refusal")
-              .isNotNull();
+          world.sleep(10_000);
+
+          assertThatThrownBy(otto::revoke).hasMessageContaining("may still accept it: n2");
+          assertThat(main.weak().get("root")).isNotNull();
+
+          world.network().heal();
+          otto.revoke();
+          assertThat(codeOf(() -> main.weak().get("root"))).isNotNull();
         });
   }
 
   @Test
-  @KnownIssue(
-      cause = "a retired node stays a member until it has stopped",
-      failsWith = "the retired node's copy")
-  void aRetiredNodeIsToldNothingMore() {
+  void aRevocationFailsForANodeThatWasRetiredWhileCutOffUntilItIsDeclaredLost() {
     Seeds.run(
-        1,
+        2,
         world -> {
           SimCluster cluster = Outages.filled(world, 3);
-          SimNode retired = Outages.addSpare(cluster);
-          cluster.retire(retired);
+          SimNode spare = Outages.addSpare(cluster);
+          SimClient admin = cluster.client(cluster.node(0));
+          SimUser otto = SimUser.create(admin, "otto", TokenRole.READER);
+          SimUser olga = SimUser.create(admin, "olga", TokenRole.READER);
+          cluster.isolate(List.of(spare));
+          RetireRequest.Builder retire = RetireRequest.newBuilder().setNode(spare.name());
+          admin.call(ClusterGrpc.getRetireNodeMethod(), retire.build());
           world.sleep(30_000);
-          cluster.client(cluster.node(0)).branch("main").fork("later");
+
+          assertThatThrownBy(otto::revoke).hasMessageContaining("may still accept it: n3");
+          admin.call(ClusterGrpc.getRetireNodeMethod(), retire.setLost(true).build());
+          otto.revoke();
+
+          // It returns, goes back into service, and is again retired behind its back.
+          world.network().heal();
           world.sleep(5000);
-          assertThat(retired.gateway().catalog().view().branchNamed("later"))
-              .as("the retired node's copy")
-              .isNull();
+          admin.call(ClusterGrpc.getRetireNodeMethod(), retire.clearLost().setCancel(true).build());
+          world.sleep(5000);
+          cluster.isolate(List.of(spare));
+          admin.call(ClusterGrpc.getRetireNodeMethod(), retire.clearCancel().build());
+          assertThatThrownBy(olga::revoke).hasMessageContaining("may still accept it: n3");
         });
   }
+
 
   @Test
   void aRetiredNodeThatIsCutOffServesNoTokenWhoseRevocationHasSucceeded() {

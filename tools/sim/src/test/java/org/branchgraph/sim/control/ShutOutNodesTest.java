@@ -1,10 +1,13 @@
 package org.branchgraph.sim.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.RetireRequest;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -36,7 +39,53 @@ class ShutOutNodesTest {
   }
 
   @Test
-  void aNodeThatWasTakenBackDoesNotBelieveAPeerThatMissedIt() {
+  void aKeyStaysInServiceWhileItsRetiredNodeRuns() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = certified(world);
+          SimNode spare = Outages.addSpare(cluster);
+          cluster.retire(spare);
+          world.sleep(30_000);
+
+          cancel(cluster, spare);
+
+          assertThat(Checks.entities(cluster.client(spare).branch("main"))).isOne();
+        });
+  }
+
+  @Test
+  void onceItHasStoppedNeitherACancelNorAnOutageOfTheCatalogLetsTheKeyIn() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = certified(world);
+          SimNode spare = retiredAndStopped(cluster);
+          assertThatThrownBy(() -> cancel(cluster, spare)).hasMessageContaining("shut out for good");
+          cluster.client().branch("main").fork("later");
+          world.sleep(3000);
+          cluster.node(1).host().store().flush();
+          cluster.nodes().forEach(SimNode::crash);
+          cluster.node(1).start();
+          world.sleep(60_000);
+
+          AtomicInteger answers = new AtomicInteger();
+          world
+              .network()
+              .tap(
+                  (from, to, frame) -> {
+                    answers.addAndGet(to.equals(spare.address()) ? 1 : 0);
+                    return 0;
+                  });
+          spare.start();
+          world.sleep(30_000);
+
+          assertThat(answers).hasValue(0);
+        });
+  }
+
+  @Test
+  void aNodeThatWasTakenBackBeforeTheUpgradeDoesNotBelieveAPeerThatMissedIt() {
     Seeds.run(
         2,
         world -> {
@@ -58,17 +107,12 @@ class ShutOutNodesTest {
   }
 
   private static SimCluster takenBackBehindOneNodesBack(World world) {
-    SimCluster cluster = certified(world);
-    SimNode spare = Outages.addSpare(cluster);
-    cluster.retire(spare);
-    world.sleep(3000);
-    spare.stop();
-    world.sleep(3000);
+    SimCluster cluster = certified(world, new ClusterVersion("0.4.1", 1, ClusterVersion.SINCE_0_4_1));
+    SimNode spare = retiredAndStopped(cluster);
     SimNode unaware = cluster.node(1);
     unaware.host().store().flush();
     unaware.crash();
-    RetireRequest cancel = RetireRequest.newBuilder().setNode(spare.name()).setCancel(true).build();
-    cluster.client().call(ClusterGrpc.getRetireNodeMethod(), cancel);
+    cancel(cluster, spare);
     spare.start();
     cluster.retire(cluster.node(0));
     world.sleep(30_000);
@@ -78,12 +122,33 @@ class ShutOutNodesTest {
     return cluster;
   }
 
+  private static SimNode retiredAndStopped(SimCluster cluster) {
+    SimNode spare = Outages.addSpare(cluster);
+    cluster.retire(spare);
+    cluster.world().sleep(3000);
+    spare.stop();
+    cluster.world().sleep(3000);
+    return spare;
+  }
+
+  private static void cancel(SimCluster cluster, SimNode node) {
+    RetireRequest cancel = RetireRequest.newBuilder().setNode(node.name()).setCancel(true).build();
+    cluster.client().call(ClusterGrpc.getRetireNodeMethod(), cancel);
+  }
+
   private static SimCluster certified(World world) {
+    return certified(world, ClusterVersion.SPOKEN);
+  }
+
+  private static SimCluster certified(World world, ClusterVersion release) {
     SimCluster cluster =
         SimCluster.empty(world, SimSpec.of(3).withRules(rules -> rules.setBalance(false)));
     cluster.issueCertificates();
     for (int i = 0; i < 3; i++) {
-      cluster.addNode();
+      SimNode node = cluster.addNode();
+      node.crash();
+      node.install(release);
+      node.start();
     }
     cluster.awaitHealthy();
     world.sleep(3000);

@@ -7,6 +7,11 @@ import static org.branchgraph.sim.client.ClientError.codeOf;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import org.branchgraph.api.LostNode;
+import org.branchgraph.api.LostNodeReply;
+import org.branchgraph.api.LostNodesGrpc;
+import org.branchgraph.api.RevivalList;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -16,23 +21,29 @@ import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.world.World;
 import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks go back in time, and no node that is asked can show it. */
 class UnseenRollbacksTest {
-  /** As after a resume with memory, or a boot that is trusted. */
+  /** As after a resume with memory, on a machine that has no generation counter. */
   @Test
-  @KnownIssue(
-      cause = "a rollback that leaves the seal whole looks like a restart",
-      failsWith = "the acknowledged commit")
-  void aCommitOutlastsARollbackUnderAWholeSealWhileItsOtherHolderIsSilent() {
-    Seeds.run(
-        1,
-        world -> {
-          SimCluster cluster = rolledBackBesideADeadWitness(world);
-          cluster.node(0).host().folder().renew();
-          startTheOthers(cluster);
-          assertKeptOrUnavailable(cluster);
-        });
+  void theHolderOfACommitThatWasLostUnderAWholeSealHaltsWithItsDataOnItsReturn() {
+    Seeds.forEach(
+        2,
+        seed ->
+            assertThatThrownBy(
+                    () ->
+                        World.run(
+                            seed,
+                            world -> {
+                              SimCluster cluster = rolledBackBesideADeadWitness(world);
+                              cluster.node(0).host().folder().renew();
+                              startTheOthers(cluster);
+                              cluster.node(1).start();
+                              world.sleep(30_000);
+                            }))
+                .hasStackTraceContaining("writes that only this node holds"));
   }
 
   @Test
@@ -54,19 +65,99 @@ class UnseenRollbacksTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "a machine that is rolled back whole looks like one that has only booted",
-      failsWith = "the acknowledged commit")
-  void aCommitThatGoesWithANodeDeclaredLostIsNotSilentlyMissing() {
+  void soDoesOneBesideAMachineThatWasRolledBackWhole() {
     Seeds.run(
-        1,
+        4,
         world -> {
           SimCluster cluster = rolledBackBesideADeadWitness(world);
           cluster.node(0).cutPower();
           startTheOthers(cluster);
-          cluster.declareLost(cluster.node(1));
-          assertKeptOrUnavailable(cluster);
+
+          assertThat(cluster.declareLost(cluster.node(1)).getQuarantinedList())
+              .containsExactly("main");
+
+          assertThatThrownBy(() -> Checks.entities(cluster.client().branch("main")))
+              .hasMessageContaining("quarantined");
         });
+  }
+
+  @Test
+  void aNodeThatIsDeclaredLostBesideCurrentFoldersQuarantinesNothing() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = Outages.filled(world, 3);
+          cluster.nodes().forEach(SimNode::crash);
+          startTheOthers(cluster);
+
+          assertThat(cluster.declareLost(cluster.node(1)).getQuarantinedList()).isEmpty();
+
+          Checks.create(cluster.client().branch("main"), "later", 1);
+        });
+  }
+
+  /** The catalog waits for both, so neither could be given up alone. */
+  @Test
+  void severalNodesAreDeclaredLostAtOnce() {
+    Seeds.run(
+        3,
+        world -> {
+          SimCluster cluster =
+              SimCluster.start(world, SimSpec.of(5).withRules(rules -> rules.setReplicas(5)));
+          Checks.create(cluster.client().branch("main"), "e", 30);
+          cluster.nodes().forEach(SimNode::cutPower);
+          cluster.nodes().subList(0, 3).forEach(SimNode::start);
+          world.sleep(30_000);
+
+          LostNode both = LostNode.newBuilder().setNode("n3").addOthers("n4").build();
+          LostNodeReply reply =
+              cluster.keyHolder(cluster.node(0)).call(LostNodesGrpc.getDeclareLostMethod(), both);
+
+          assertThat(reply.getQuarantinedList()).containsExactly("main");
+          cluster.acceptAllBranches();
+          assertThat(Checks.entities(cluster.client().branch("main"))).isEqualTo(31);
+        });
+  }
+
+  /** One shard has lost both nodes. The other has lost one, and has a folder that went back. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRevivalQuarantinesTheShardsThatOnlyStopWaiting(boolean takesCatalog) {
+    Seeds.run(
+        3,
+        world -> {
+          SimCluster cluster = Outages.filled(world, 6);
+          List<SimNode> members = Outages.onTheCatalog(cluster);
+          List<SimNode> others = Outages.offTheCatalog(cluster);
+          List<SimNode> hit = takesCatalog ? members : others;
+          List<SimNode> spared = takesCatalog ? others : members;
+          SimBranch main = cluster.client().branch("main");
+          List<String> names = spared.stream().map(SimNode::name).toList();
+          String fork =
+              IntStream.range(0, 40)
+                  .mapToObj(i -> "fork" + i)
+                  .filter(name -> isOn(cluster, main.fork(name), names))
+                  .findFirst()
+                  .orElseThrow();
+          world.sleep(3000);
+          List<SimNode> lost = List.of(hit.get(0), hit.get(1), spared.get(0));
+          lost.forEach(SimNode::crash);
+          spared.get(1).cutPower();
+          spared.get(1).start();
+          world.sleep(30_000);
+
+          RevivalList report = new Admin(cluster.keyHolder(hit.get(2))).revive(lost);
+
+          assertThat(report.getRevivalsList()).noneMatch(each -> each.getBranchesList().contains(fork));
+          assertThat(report.getQuarantinedList()).anyMatch(each -> each.getName().equals(fork));
+          world.sleep(5000);
+          cluster.acceptAllBranches();
+          Checks.create(cluster.client().branch(fork), "later", 1);
+        });
+  }
+
+  private static boolean isOn(SimCluster cluster, SimBranch branch, List<String> nodes) {
+    return nodes.containsAll(cluster.shardOf(branch, "root").getReplicasList());
   }
 
   @Test
@@ -166,13 +257,5 @@ class UnseenRollbacksTest {
   private static void startTheOthers(SimCluster cluster) {
     List.of(cluster.node(0), cluster.node(2)).forEach(SimNode::start);
     cluster.world().sleep(30_000);
-  }
-
-  private static void assertKeptOrUnavailable(SimCluster cluster) {
-    codeOf(
-        () ->
-            assertThat(Checks.entities(cluster.client().branch("main")))
-                .as("the acknowledged commit")
-                .isEqualTo(2));
   }
 }

@@ -12,7 +12,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
@@ -63,6 +65,7 @@ public final class Mover {
   private final Lane lane;
   private final Catalog catalog;
   private final Clock clock;
+  private final LongPredicate hasLeaseAt;
 
   /** The change that each group had, if any, when its present step began. */
   private final Map<Integer, Optional<Change>> stepsUnder = new HashMap<>();
@@ -74,7 +77,8 @@ public final class Mover {
 
   private boolean draining;
 
-  public Mover(Site site, CatalogService service, Clock clock) {
+  public Mover(Site site, CatalogService service, Clock clock, LongPredicate hasLeaseAt) {
+    this.hasLeaseAt = hasLeaseAt;
     this.clock = clock;
     this.site = site;
     lane = site.lane();
@@ -150,6 +154,9 @@ public final class Mover {
         return;
       } else if (draining) {
         handOver(id, group.getMembersList());
+        return;
+      } else if (id != CatalogMachine.GROUP && !hasLeaseAt.test(lane.nanos())) {
+        yieldToLeaseHolder(group);
         return;
       } else if (group.getUnconfirmed()) {
         confirm(group);
@@ -296,6 +303,19 @@ public final class Mover {
       if (answer != null && !answer.getWarming()) {
         site.handOver(id, preferred);
       }
+    }
+  }
+
+  /** This node takes no commits. After a start, its lease is usually a moment away. */
+  private void yieldToLeaseHolder(Shard group) {
+    int id = group.getId();
+    if (handOverAt.computeIfAbsent(id, unused -> lane.deadline(SETTLE_MILLIS)).passed()) {
+      handOverAt.remove(id);
+      group.getMembersList().stream()
+          .filter(member -> !isHere(member) && !site.log(id).lagging().contains(member))
+          .filter(member -> willingness(member) instanceof Willingness it && !it.getWarming())
+          .findFirst()
+          .ifPresent(member -> site.handOver(id, member));
     }
   }
 

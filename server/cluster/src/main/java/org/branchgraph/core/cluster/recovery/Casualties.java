@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.GroupChanges;
@@ -87,9 +88,10 @@ record Casualties(CatalogView view, List<String> answering, Set<String> lost) {
 
   /** Clocks that start while these count as present would wait for them. */
   void markAbsent(Catalog.Update update) {
+    boolean notesLoss = ClusterVersion.isInForce(ClusterVersion.SINCE_0_5_0, view);
     for (String node : lost) {
       if (update.get(CatalogTable.NODES, node) instanceof NodeRow row) {
-        NodeRoster.put(update, row.toBuilder().setAbsent(true));
+        NodeRoster.put(update, row.toBuilder().setAbsent(true).setLost(notesLoss));
       }
     }
   }

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.CatalogTable;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Delta;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.RevivalLog;
@@ -56,7 +57,10 @@ public final class Rejoining implements Identity {
   private static final long ADOPTION_POLL_MILLIS = 20;
   private static final long NOTICE_PAUSE_MILLIS = 500;
 
-  /** An older copy may have missed a key's return, whose holder may be the only way to learn it. */
+  /**
+   * While keys can return, an older copy may have missed that, and the key's holder may be the only
+   * way to learn it.
+   */
   private static final long SHUTTING_OUT_MILLIS = 30_000;
 
   /** Peers repeat their word with each connection that they turn away. */
@@ -103,7 +107,7 @@ public final class Rejoining implements Identity {
     catalog.watch(List.of(RevivalLog.TABLE), this::readIdentity);
     ownCertificate = parts.settings().certificate();
     readRetiredKeys();
-    catalog.watch(List.of(CatalogTable.NODES, GroupChanges.TABLE), this::followRetiredKeys);
+    catalog.watch(List.of(CatalogTable.NODES, GroupChanges.TABLE, RetiredKeys.TABLE, ClusterVersion.TABLE), this::followRetiredKeys);
     rpc.serve(CLAIM, (slot, request) -> grant(request));
   }
 
@@ -161,7 +165,7 @@ public final class Rejoining implements Identity {
   public boolean shutsOut(long certificate) {
     return !retiredKeys.isEmpty()
         && retiredKeys.contains(certificate)
-        && catalog.on(lane).ageMillis() < SHUTTING_OUT_MILLIS;
+        && (RetiredKeys.areFinal(catalog.view()) || catalog.on(lane).ageMillis() < SHUTTING_OUT_MILLIS);
   }
 
   @Override
@@ -272,8 +276,8 @@ public final class Rejoining implements Identity {
       startAfresh(node);
     } else if (notice.getCatalogVersion() >= catalog.view().version()) {
       standing.exclude(
-          "all nodes of this host have retired, so its key is shut out; to take this node back, run"
-              + " `branchgraph retire NODE --cancel`",
+          "all nodes of this host have retired, so its key is shut out; to take this node back, give"
+              + " its host a new certificate, and run `branchgraph retire NODE --cancel`",
           EXCLUSION_MILLIS,
           () ->
               catalog.view().version() > notice.getCatalogVersion()

@@ -7,8 +7,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.branchgraph.api.Revival;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
@@ -25,6 +29,7 @@ import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.cluster.recovery.ShardPlanner.Part;
 import org.branchgraph.core.cluster.recovery.ShardPlanner.Plan;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.log.Member;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.route.LayerStates;
 
@@ -76,6 +81,24 @@ record ShardRevivals(Casualties casualties, List<Plan> plans) {
       }
     }
     return kept;
+  }
+
+  /** The lost nodes on which a shard that is revived may be running on. */
+  Set<String> lostHosts() {
+    return plans.stream()
+        .filter(plan -> plan.parts().stream().anyMatch(part -> part.survivor() != null))
+        .flatMap(this::hosts)
+        .filter(casualties.lost()::contains)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private Stream<String> hosts(Plan plan) {
+    return Stream.concat(
+        GroupChanges.hosts(casualties.view(), plan.row()).stream(),
+        plan.parts().stream()
+            .flatMap(part -> Stream.ofNullable(part.survivor()))
+            .flatMap(survivor -> survivor.getVotersList().stream())
+            .map(Member::getNode));
   }
 
   /** By layer, the last epoch that any survivor has in that map. */

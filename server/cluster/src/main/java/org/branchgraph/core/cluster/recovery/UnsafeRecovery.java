@@ -42,7 +42,6 @@ import org.branchgraph.core.log.Epochs;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
-import org.branchgraph.core.runtime.Promise;
 import org.jspecify.annotations.Nullable;
 
 /** On an operator's word, starts the groups that have lost their majority again. */
@@ -61,11 +60,13 @@ public final class UnsafeRecovery {
   private final Catalog catalog;
   private final Inventories inventories;
   private final Rejoining rejoining;
-  private final Consumer<String> declareLost;
+  private final LostNodes lostNodes;
+  private final LeaseStops leases;
 
   public UnsafeRecovery(
-      NodeParts parts, Inventories inventories, Rejoining rejoining, Consumer<String> declareLost) {
-    this.declareLost = declareLost;
+      NodeParts parts, Inventories inventories, Rejoining rejoining, LostNodes lostNodes, LeaseStops leases) {
+    this.lostNodes = lostNodes;
+    this.leases = leases;
     self = parts.rpc().self();
     lane = parts.rpc().lane();
     clock = parts.clock();
@@ -78,7 +79,7 @@ public final class UnsafeRecovery {
     RevivalList.Builder reply = RevivalList.newBuilder();
     if (request.getLostCount() > 0) {
       Census census = inventories.census();
-      reply.addAllRevivals(
+      reply.mergeFrom(
           Inventories.catalogHasLeader(census)
               ? reviveShards(token, census, request, deadline)
               : reviveCatalog(token, census, request, deadline));
@@ -93,7 +94,7 @@ public final class UnsafeRecovery {
   }
 
   /** The catalog's rows are right, so each shard is judged by itself. */
-  private List<Revival> reviveShards(
+  private RevivalList reviveShards(
       long token, Census census, ReviveRequest request, Deadline deadline) {
     Casualties casualties = Casualties.of(census.view, census, request.getLostList(), Set.of());
     List<Shard> stopped =
@@ -112,31 +113,63 @@ public final class UnsafeRecovery {
     ShardRevivals shards =
         new ShardRevivals(
             casualties, stopped.stream().map(row -> plan(planner, row, request)).toList());
-    if (request.getAcceptLoss() && !shards.kept().isEmpty()) {
+    Set<String> lostHosts = shards.lostHosts();
+    boolean acts = request.getAcceptLoss() && !shards.kept().isEmpty();
+    if (acts) {
       Revoked.guardAgainst(catalog.view(), token);
-      stopWaitingFor(casualties);
+      leases.stop(lostHosts, deadline);
+    }
+    CatalogView stops = catalog.view();
+    long waitMillis = leases.millisLeft(stops, lostHosts);
+    if (acts && waitMillis == 0) {
+      Map<Integer, Long> atRisk = othersAtRisk(census, shards, deadline);
+      if (!atRisk.isEmpty()) {
+        catalog.change(
+            deadline,
+            update -> {
+              Revoked.guardAgainst(update, token);
+              LostNodes.quarantine(update, atRisk);
+            });
+      }
+      lostNodes.release(casualties.lost(), census.answers());
       RevivalRecord record = newRecord().build();
       catalog.change(
           deadline,
           update -> {
             Revoked.guardAgainst(update, token);
+            leases.requireUnchanged(update, stops, lostHosts);
             RevivalLog.add(update, record);
             shards.write(update, clock.now());
           });
     }
-    return shards.report();
+    return reply(shards.report(), request, waitMillis);
+  }
+
+  /** A command of an earlier release knows only obstacles. */
+  private static RevivalList reply(List<Revival> revivals, ReviveRequest request, long waitMillis) {
+    RevivalList.Builder reply =
+        RevivalList.newBuilder().addAllRevivals(revivals).setWaitMillis(waitMillis);
+    for (Revival.Builder revival : reply.getRevivalsBuilderList()) {
+      if (request.getAcceptLoss() && waitMillis > 0 && revival.getObstacle().isEmpty()) {
+        revival.setObstacle(
+            "a lost node may only be cut off, and take commits for %s s more; run the command again then"
+                .formatted(Math.ceilDiv(waitMillis, 1000)));
+      }
+    }
+    return reply.build();
   }
 
   private RevivalRecord.Builder newRecord() {
     return RevivalRecord.newBuilder().setId(lane.random().nextLong() | 1);
   }
 
-  /** After a boot, the groups that have kept their majority would wait for the lost voters. */
-  private void stopWaitingFor(Casualties casualties) {
-    Promise.awaitAll(
-        casualties.lost().stream()
-            .map(node -> lane.start(() -> declareLost.accept(node)))
-            .toList());
+  /** After a boot, the shards that have kept their majority wait for the lost voters too. */
+  private Map<Integer, Long> othersAtRisk(Census census, ShardRevivals shards, Deadline deadline) {
+    Casualties casualties = shards.casualties();
+    Set<Integer> revived =
+        shards.kept().keySet().stream().map(Shard::getId).collect(Collectors.toSet());
+    return lostNodes.shardsAtRisk(
+        casualties.view(), census.answers(), casualties.lost(), revived, deadline);
   }
 
   private static Plan plan(ShardPlanner planner, Shard row, ReviveRequest request) {
@@ -147,7 +180,7 @@ public final class UnsafeRecovery {
   }
 
   /** Any row may be wrong, so this revives the catalog with all shards, or nothing. */
-  private List<Revival> reviveCatalog(
+  private RevivalList reviveCatalog(
       long token, Census census, ReviveRequest request, Deadline deadline) {
     List<NodeReport> reports = Inventories.reports(census);
     List<ReplicaInventory> replicas =
@@ -164,9 +197,8 @@ public final class UnsafeRecovery {
     Casualties casualties = Casualties.of(view, census, request.getLostList(), unlisted);
     ShardPlanner planner = new ShardPlanner(casualties, replicas);
     if (!hasLostMajority(casualties, planner)) {
-      return List.of();
+      return RevivalList.getDefaultInstance();
     }
-
     Revival.Builder own = Revival.newBuilder().setShard(CatalogMachine.GROUP);
     String obstacle = casualties.silenceAmong(Stream.concat(inService(view), unlisted.stream()));
     List<Plan> plans =
@@ -177,17 +209,26 @@ public final class UnsafeRecovery {
     if (obstacle != null && request.getAcceptLoss()) {
       throw INVALID_ARGUMENT.because("the catalog cannot be revived: " + obstacle);
     } else if (obstacle != null) {
-      return List.of(own.setObstacle(obstacle).build());
+      return reply(List.of(own.setObstacle(obstacle).build()), request, 0);
     }
 
     Member founder = founder(casualties, members);
     ShardRevivals shards = new ShardRevivals(casualties, plans);
-    if (request.getAcceptLoss()) {
-      stopWaitingFor(casualties);
-      apply(newest, founder, shards, replicas, deadline);
+    List<String> catalogHosts =
+        GroupChanges.hosts(view, PlacedGroups.require(view, CatalogMachine.GROUP));
+    long waitMillis =
+        leases.millisLeftWithoutCatalog(
+            shards.lostHosts(),
+            catalogHosts.stream().filter(casualties.lost()::contains).toList(),
+            catalogHosts.size());
+    if (request.getAcceptLoss() && waitMillis == 0) {
+      apply(newest, founder, shards, othersAtRisk(census, shards, deadline), replicas, deadline);
+      lostNodes.release(casualties.lost(), census.answers());
+      catalog.refresh(deadline);
     }
     own.setSurvivor(casualties.name(founder.getNode()));
-    return Stream.concat(Stream.of(own.build()), shards.report().stream()).toList();
+    return reply(
+        Stream.concat(Stream.of(own.build()), shards.report().stream()).toList(), request, waitMillis);
   }
 
   /** The nodes that joined in versions of the catalog which are lost. */
@@ -255,6 +296,7 @@ public final class UnsafeRecovery {
       Delta newest,
       Member founder,
       ShardRevivals shards,
+      Map<Integer, Long> othersAtRisk,
       List<ReplicaInventory> replicas,
       Deadline deadline) {
     CatalogView view = shards.casualties().view();
@@ -276,6 +318,7 @@ public final class UnsafeRecovery {
                 GroupChanges.revive(
                     update, PlacedGroups.require(update, CatalogMachine.GROUP), founder, number),
             update -> shards.write(update, now),
+            update -> LostNodes.quarantine(update, othersAtRisk),
             update -> skipLostIds(update, number));
     long version = Epochs.firstVersionAfter(newest.getVersion(), lane.random());
     Delta revived = newest;
@@ -290,7 +333,6 @@ public final class UnsafeRecovery {
             .addAllLost(shards.casualties().lost())
             .build();
     rejoining.begin(revived, claim, nodes, deadline);
-    catalog.refresh(deadline);
   }
 
   /** So that a node which comes back empty is known to have lost these members. */

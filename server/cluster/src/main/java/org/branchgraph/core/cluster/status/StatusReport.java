@@ -243,9 +243,15 @@ public final class StatusReport {
         (silent, replicas) ->
             addProblem(
                 ("Replicas wait for %1$s, since their own folders may be old. Start it on the disk"
-                        + " that it had, or if its data is gone for good, run `branchgraph retire %1$s --lost`")
+                        + " that it had, or if its data is gone for good, run `branchgraph retire %1$s --lost`,"
+                        + " which gives up any commit that only it holds, and quarantines the branches that may have one")
                     .formatted(silent),
                 replicas));
+    if (waiting.size() > 1) {
+      addProblem(
+          "Name all that are gone for good in one `branchgraph retire NODE... --lost`",
+          List.copyOf(waiting.keySet()));
+    }
   }
 
   /** An old copy of the catalog may lack the node. */

@@ -1,0 +1,165 @@
+package org.branchgraph.core.cluster.recovery;
+
+import static org.branchgraph.core.runtime.Done.DONE;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClusterVersion;
+import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.cluster.CommitLease;
+import org.branchgraph.core.cluster.Duties;
+import org.branchgraph.core.cluster.NodeParts;
+import org.branchgraph.core.cluster.NodeRoster;
+import org.branchgraph.core.net.Network;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Stamps;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out how long nodes that were named as lost may still hold a {@link CommitLease}. It lives
+ * on the control lane.
+ *
+ * <p>A row in the catalog stops the renewal. Each absent node gets one, so its lease has usually
+ * run out before an operator comes. A node that reaches the catalog again removes its row, and a
+ * revival that was waiting for it then begins anew.
+ */
+public final class LeaseStops {
+  /** By peer address. */
+  public static final CatalogTable<LeaseStop> TABLE =
+      new CatalogTable<>("lease-stop", LeaseStop.parser());
+
+  /** Within an era, the cluster's clock gains up to half a percent, and takes steps of a second. */
+  private static final long WAIT_MILLIS = CommitLease.MILLIS + 10_000;
+
+  private static final long PERIOD_MILLIS = 10_000;
+  private static final long PROBE_MILLIS = 1000;
+
+  private final Lane lane;
+  private final Network network;
+  private final Catalog catalog;
+  private final Clock clock;
+
+  /** When this node first planned to revive the catalog, since it last heard that. */
+  private @Nullable Long catalogGivenUpNanos;
+
+  public LeaseStops(NodeParts parts) {
+    lane = parts.rpc().lane();
+    network = parts.rejoinNetwork();
+    catalog = parts.catalog().on(lane);
+    clock = parts.clock();
+  }
+
+  public void register(Duties duties) {
+    duties.every(PERIOD_MILLIS, () -> stop(absentNodes(), lane.deadline(PERIOD_MILLIS)));
+  }
+
+  private List<String> absentNodes() {
+    return NodeRoster.all(catalog.view()).stream()
+        .filter(NodeRow::getAbsent)
+        .map(NodeRow::getAddress)
+        .toList();
+  }
+
+  /** A row is stamped in a second change, since the first may take effect at any later time. */
+  void stop(Collection<String> nodes, Deadline deadline) {
+    if (!areInForce() || nodes.stream().allMatch(node -> isStamped(catalog.view(), node))) {
+      return;
+    }
+    clock.requireAgreed();
+    catalog.change(
+        deadline,
+        update ->
+            nodes.stream()
+                .filter(node -> update.get(TABLE, node) == null)
+                .forEach(node -> update.put(TABLE, node, LeaseStop.getDefaultInstance())));
+    catalog.change(
+        deadline,
+        update -> {
+          LeaseStop now = LeaseStop.newBuilder().setEra(clock.era()).setStamp(clock.now()).build();
+          nodes.stream()
+              .filter(node -> update.get(TABLE, node) != null && !isStamped(update, node))
+              .forEach(node -> update.put(TABLE, node, now));
+        });
+  }
+
+  /** Holds only while their rows stay {@linkplain #requireUnchanged as they are} in that view. */
+  long millisLeft(CatalogView view, Collection<String> nodes) {
+    List<String> leased = nodes.stream().filter(node -> millisLeft(view, node) > 0).toList();
+    return mayRun(leased).stream().mapToLong(node -> millisLeft(view, node)).max().orElse(0);
+  }
+
+  private long millisLeft(CatalogView view, String node) {
+    return isStamped(view, node) && view.get(TABLE, node) instanceof LeaseStop stop
+        ? Math.max(0, WAIT_MILLIS - (clock.now() - stop.getStamp()) / Stamps.MILLISECOND)
+        : WAIT_MILLIS;
+  }
+
+  void requireUnchanged(Catalog.Update update, CatalogView view, Collection<String> nodes) {
+    for (String node : areInForce() ? nodes : List.<String>of()) {
+      if (!(view.get(TABLE, node) instanceof LeaseStop stop && stop.equals(update.get(TABLE, node)))) {
+        throw UNAVAILABLE.because(node + " has reached the catalog meanwhile; try again");
+      }
+    }
+  }
+
+  /**
+   * For a catalog that is lost too, and may have answered those nodes until a moment ago. If its
+   * majority may be running, no wait ends the leases of those members: they renew them themselves.
+   */
+  long millisLeftWithoutCatalog(Collection<String> nodes, List<String> lostMembers, int members) {
+    if (catalogGivenUpNanos == null || catalog.ageMillis() < millisSince(catalogGivenUpNanos)) {
+      catalogGivenUpNanos = lane.nanos();
+    }
+    long left = WAIT_MILLIS - millisSince(catalogGivenUpNanos);
+    Set<String> running = mayRun(Stream.concat(nodes.stream(), lostMembers.stream()).toList());
+    if (2 * lostMembers.stream().filter(running::contains).count() > members) {
+      lostMembers.forEach(running::remove);
+    }
+    return nodes.stream().anyMatch(running::contains) ? Math.max(0, left) : 0;
+  }
+
+  private long millisSince(long nanos) {
+    return (lane.nanos() - nanos) / 1_000_000;
+  }
+
+  /** Those whose machines do not say that no process is there, and whose leases can end. */
+  private Set<String> mayRun(List<String> nodes) {
+    Set<String> running = new HashSet<>(areInForce() ? nodes : List.of());
+    Deadline deadline = lane.deadline(PROBE_MILLIS);
+    Map<String, Promise<Done>> refusals = new TreeMap<>();
+    running.forEach(node -> refusals.put(node, new Promise<>()));
+    refusals.forEach(
+        (node, refusal) -> network.probe(node, () -> lane.execute(() -> refusal.complete(DONE))));
+    refusals.forEach(
+        (node, refusal) -> {
+          if (refusal.endsBy(deadline)) {
+            running.remove(node);
+          }
+        });
+    return running;
+  }
+
+  private boolean isStamped(CatalogView view, String node) {
+    return clock.isAgreed()
+        && view.get(TABLE, node) instanceof LeaseStop stop
+        && stop.getEra() == clock.era();
+  }
+
+  /** A node of an earlier release commits without a lease. */
+  private boolean areInForce() {
+    return ClusterVersion.isInForce(ClusterVersion.SINCE_0_5_0, catalog.view());
+  }
+}

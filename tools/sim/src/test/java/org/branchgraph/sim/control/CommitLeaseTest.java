@@ -1,0 +1,211 @@
+package org.branchgraph.sim.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.branchgraph.sim.client.ClientError.codeOf;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.RevivalList;
+import org.branchgraph.api.ShardStatus;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.sim.world.World;
+import org.junit.jupiter.api.Test;
+
+/** Leaders that do not hear the catalog stop taking commits, and a revival waits for that. */
+class CommitLeaseTest {
+  private static final long MINUTE = 60_000;
+
+  /** Two of the three replicas of {@code shard} are on {@code apart}, and none of the catalog. */
+  private record Scene(SimCluster cluster, int shard, String id, List<SimNode> apart) {
+    static Scene in(World world) {
+      SimCluster cluster =
+          SimCluster.start(
+              world, SimSpec.of(6).withShards(2, 1).withRules(rules -> rules.setBalance(false)));
+      SimBranch main = cluster.client().branch("main");
+      Checks.create(main, "e", 30);
+      world.sleep(3000);
+      List<SimNode> others = Outages.offTheCatalog(cluster);
+      for (int i = 0; ; i++) {
+        ShardStatus shard = cluster.shardOf(main, "e" + i);
+        List<SimNode> hosts =
+            others.stream().filter(node -> shard.getReplicasList().contains(node.name())).toList();
+        if (hosts.size() >= 2) {
+          return new Scene(cluster, shard.getId(), "e" + i, hosts.subList(0, 2));
+        }
+      }
+    }
+
+    void write(SimNode through) {
+      cluster.client(through).branch("main").write(tx -> tx.set(id, Map.of("n", 1L)));
+    }
+
+    void writeApart() {
+      SimTransaction tx = cluster.client(apart.getFirst()).branch("main").weak();
+      tx.set(id, Map.of("n", 2L));
+      tx.commit();
+    }
+
+    Admin admin() {
+      return Admin.at(cluster, cluster.leaderOf(0));
+    }
+
+    void cut() {
+      writeApart();
+      cluster.isolate(apart);
+      cluster.world().sleep(10_000);
+    }
+  }
+
+  @Test
+  void commitsStopAfterTenMinutesWithoutTheCatalogAndWeakReadsDoNot() {
+    Seeds.run(
+        2,
+        world -> {
+          Scene scene = Scene.in(world);
+          scene.cut();
+          world.sleep(8 * MINUTE);
+          scene.writeApart();
+
+          world.sleep(2 * MINUTE);
+          assertThatThrownBy(scene::writeApart).hasMessageContaining("has not heard the catalog");
+          SimBranch main = scene.cluster.client(scene.apart.getFirst()).branch("main");
+          assertThat(main.weak().get(scene.id)).isNotNull();
+
+          world.network().heal();
+          scene.writeApart();
+        });
+  }
+
+  @Test
+  void aSuspensionCounts() {
+    Seeds.run(
+        2,
+        world -> {
+          Scene scene = Scene.in(world);
+          scene.cut();
+          Promise.awaitAll(
+              scene.apart.stream()
+                  .map(node -> Objects.requireNonNull(node.host().process()))
+                  .map(process -> world.start(() -> process.suspend(10 * MINUTE)))
+                  .toList());
+
+          assertThat(codeOf(scene::writeApart)).isEqualTo(ErrorCode.UNAVAILABLE);
+        });
+  }
+
+  @Test
+  void aRevivalWaitsUntilNodesThatAreCutOffAcknowledgeNothing() {
+    Seeds.run(
+        2,
+        world -> {
+          Scene scene = Scene.in(world);
+          scene.cut();
+          assertThat(scene.admin().plan(scene.apart).getWaitMillis()).isGreaterThan(9 * MINUTE);
+
+          RevivalList early = scene.admin().reviveIfDue(scene.apart);
+          assertThat(early.getRevivalsList()).isNotEmpty().noneMatch(each -> each.getObstacle().isEmpty());
+          assertThat(early.getQuarantinedList()).isEmpty();
+          scene.writeApart();
+
+          assertThat(scene.admin().reviveAndAccept(scene.apart).getQuarantinedList()).isNotEmpty();
+          assertThat(codeOf(scene::writeApart)).isEqualTo(ErrorCode.UNAVAILABLE);
+          scene.write(scene.cluster.leaderOf(0));
+        });
+  }
+
+  @Test
+  void itDoesNotWaitForNodesThatHaveLongBeenSilent() {
+    Seeds.run(
+        1,
+        world -> {
+          Scene scene = Scene.in(world);
+          scene.cut();
+          world.sleep(12 * MINUTE);
+
+          assertThat(scene.admin().reviveIfDue(scene.apart).getQuarantinedList()).isNotEmpty();
+          assertThat(codeOf(scene::writeApart)).isEqualTo(ErrorCode.UNAVAILABLE);
+        });
+  }
+
+  @Test
+  void norForProcessesThatAreGoneSinceTheyStartWithoutALease() {
+    Seeds.run(
+        2,
+        world -> {
+          Scene scene = Scene.in(world);
+          scene.apart.forEach(SimNode::crash);
+          world.sleep(5000);
+          assertThat(scene.admin().reviveIfDue(scene.apart).getQuarantinedList()).isNotEmpty();
+
+          scene.cluster.isolate(scene.apart);
+          scene.apart.forEach(SimNode::start);
+          world.sleep(MINUTE);
+          assertThat(codeOf(scene::writeApart)).isEqualTo(ErrorCode.UNAVAILABLE);
+        });
+  }
+
+  @Test
+  void aNodeThatReachesTheCatalogAgainMakesTheWaitBeginAnew() {
+    Seeds.run(
+        1,
+        world -> {
+          Scene scene = Scene.in(world);
+          scene.cut();
+          scene.admin().reviveIfDue(scene.apart);
+          world.sleep(5 * MINUTE);
+          world.network().heal();
+          world.sleep(10_000);
+          scene.cut();
+          world.sleep(6 * MINUTE);
+
+          assertThat(scene.admin().reviveIfDue(scene.apart).getWaitMillis()).isPositive();
+          scene.writeApart();
+        });
+  }
+
+  @Test
+  void aRevivalOfTheCatalogWaitsForOtherNodesThatMayRun() {
+    Seeds.run(
+        2,
+        world -> {
+          Scene scene = Scene.in(world);
+          List<SimNode> members = Outages.onTheCatalog(scene.cluster);
+          scene.cut();
+          List<SimNode> lost = new ArrayList<>(members.subList(1, 3));
+          lost.forEach(SimNode::crash);
+          lost.addAll(scene.apart);
+          world.sleep(10_000);
+          scene.writeApart();
+
+          Admin.at(scene.cluster, members.getFirst()).reviveAndAccept(lost);
+
+          assertThat(codeOf(scene::writeApart)).isEqualTo(ErrorCode.UNAVAILABLE);
+          scene.write(members.getFirst());
+        });
+  }
+
+  @Test
+  void aLeaderWithoutALeaseMakesWayForAReplicaThatHasOne() {
+    Seeds.run(
+        2,
+        world -> {
+          Scene scene = Scene.in(world);
+          SimNode leader = scene.cluster.leaderOf(scene.shard);
+          scene.cluster.starveOfCatalog(leader);
+          world.sleep(11 * MINUTE);
+
+          assertThat(scene.cluster.leaderOf(scene.shard)).isNotEqualTo(leader);
+          scene.write(scene.cluster.leaderOf(scene.shard));
+        });
+  }
+}
