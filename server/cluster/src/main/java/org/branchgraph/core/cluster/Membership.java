@@ -175,6 +175,7 @@ public final class Membership {
             pastBytes,
             headroom,
             parts.spoken(),
+            parts.replication()::mayBeOld,
             hosting::born);
 
     Site site = new ShardSite(rpc, replicas, parts.store(), parts.clock());

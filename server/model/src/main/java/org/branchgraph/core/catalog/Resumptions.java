@@ -11,7 +11,19 @@ public final class Resumptions {
   private static final CatalogTable<Resumption> TABLE =
       new CatalogTable<>("resumption", Resumption.parser());
 
+  private static final CatalogTable<Comparison> COMPARISON =
+      new CatalogTable<>("comparison", Comparison.parser());
+
   private Resumptions() {}
+
+  /** Null unless the shards have been compared in part, in that era. */
+  public static @Nullable Comparison comparison(CatalogView catalog, long era) {
+    return catalog.get(COMPARISON, "") instanceof Comparison row && row.getEra() == era ? row : null;
+  }
+
+  public static void record(Catalog.Update update, Comparison comparison) {
+    update.put(COMPARISON, "", comparison);
+  }
 
   /** Null until the first is recorded. */
   public static @Nullable Resumption last(CatalogView catalog) {

@@ -71,6 +71,7 @@ public final class Replica implements StateMachine {
   private final AnswerCache answers;
   private final Headroom headroom;
   private final LongConsumer tokenCheck;
+  private final EraCheck eraCheck;
   private final TypeIndex types;
   private final Watches watches;
   private final int id;
@@ -119,6 +120,7 @@ public final class Replica implements StateMachine {
     this.listener = listener;
     this.headroom = headroom;
     this.tokenCheck = tokenCheck;
+    this.eraCheck = eraCheck;
     openedNanos = lane.nanos();
     rows = new ReplicaRows(this, lane, store, cache, past);
     answers = new AnswerCache(cache);
@@ -271,12 +273,17 @@ public final class Replica implements StateMachine {
             .setEraStart(eraStart())
             .setSent(state.progress().getSent())
             .setAppliedIndex(appliedIndex());
+    eraCheck.describeHold(state.progress(), status);
     if (leader != null) {
       status.setTerm(leader.proposer.term()).setClock(leader.proposer.now());
     } else if (leadingNode != null) {
       status.setLeader(leadingNode);
     }
     return status.build();
+  }
+
+  public EraCheck eraCheck() {
+    return eraCheck;
   }
 
   public ReplicaReads reads() {
@@ -420,6 +427,7 @@ public final class Replica implements StateMachine {
     }
     Batch batch = new Batch();
     List<Shard> children = state.apply(index, entry, batch);
+    eraCheck.noteApplied(state.progress());
     store.write(batch);
     Fiber.countRecords(batch.changes().size());
     rows.written(batch, entry);
@@ -449,7 +457,7 @@ public final class Replica implements StateMachine {
     }
     electedFor = 0;
     locks.forgetDecisions();
-    Proposer proposer = new Proposer(lane, clock, log(), state, term, ceiling);
+    Proposer proposer = new Proposer(lane, clock, log(), state, eraCheck, term, ceiling);
     leader = new ShardLeader(this, lane, records, locks, watches, headroom, tokenCheck, proposer);
     lane.execute(elected);
   }

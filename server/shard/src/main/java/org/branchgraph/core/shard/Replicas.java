@@ -7,6 +7,7 @@ import com.google.protobuf.MessageLite;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.branchgraph.core.catalog.ClusterVersion;
@@ -58,6 +59,7 @@ public final class Replicas {
   private final ClusterVersion spoken;
   private final PrepareRecovery recovery;
   private final IdChecks idChecks;
+  private final BooleanSupplier folderMayBeOld;
   private LongConsumer tokenCheck = token -> {};
 
   public Replicas(
@@ -69,7 +71,9 @@ public final class Replicas {
       long pastBytes,
       Headroom headroom,
       ClusterVersion spoken,
+      BooleanSupplier folderMayBeOld,
       Listener listener) {
+    this.folderMayBeOld = folderMayBeOld;
     this.headroom = headroom;
     this.spoken = spoken;
     this.cache = cache;
@@ -205,7 +209,7 @@ public final class Replicas {
             typeLists,
             headroom,
             spoken,
-            new EraCheck(router::map, clock),
+            new EraCheck(router::map, clock, folderMayBeOld.getAsBoolean()),
             token -> tokenCheck.accept(token));
     replica.start(opener, () -> recovery.recoverOverdue(List.of(replica)));
     replicas.put(shard, replica);

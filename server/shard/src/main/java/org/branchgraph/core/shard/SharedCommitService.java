@@ -28,20 +28,37 @@ public record SharedCommitService(Replicas replicas) {
     if (state.prepares.below(0) < eraStart) {
       throw UNAVAILABLE.because("shard " + replica.id() + " has yet to decide its former commits");
     }
-    return SharedCommitList.newBuilder().addAllCommits(state.shared.upTo(eraStart)).build();
+    SharedCommitList.Builder list =
+        SharedCommitList.newBuilder().addAllCommits(state.shared.upTo(eraStart));
+    for (LayerState layer : state.layers()) {
+      if (layer.getHold().getDecidedAt() != 0) {
+        list.addMergesBuilder()
+            .setLayer(layer.getLayer())
+            .setEpoch(layer.getHold().getDecidedEpoch())
+            .setStamp(layer.getHold().getDecidedAt());
+      }
+    }
+    return list.build();
   }
 
   private static SharedCommitVerdict judge(Replica replica, SharedCommitList request) {
     replica.requireLeader();
     Progress progress = replica.state().progress();
     SharedCommitVerdict.Builder verdict = SharedCommitVerdict.newBuilder();
+    long safe = progress.getFormerEra().getSafe();
     if (progress.hasFormerEra()
-        && request.getCommitsList().stream()
-            .filter(commit -> commit.getStamp() > progress.getFormerEra().getSafe())
-            .anyMatch(commit -> lacks(replica, commit))) {
-      verdict.setWholeUntil(progress.getFormerEra().getSafe());
+        && (request.getMergesList().stream()
+                .anyMatch(merge -> merge.getStamp() > safe && lacks(replica, merge))
+            || request.getCommitsList().stream()
+                .anyMatch(commit -> commit.getStamp() > safe && lacks(replica, commit)))) {
+      verdict.setWholeUntil(safe);
     }
     return verdict.build();
+  }
+
+  /** One that has the merge's hold serves nothing of it until it has been given its pieces. */
+  private static boolean lacks(Replica replica, DecidedMerge merge) {
+    return replica.state().layer(merge.getLayer()).getHold().getEpoch() < merge.getEpoch();
   }
 
   /** It may have been undecided when the era ended, and is then in the journal of the new one. */

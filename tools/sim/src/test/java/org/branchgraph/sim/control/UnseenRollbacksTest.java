@@ -19,7 +19,6 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.world.World;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -170,25 +169,68 @@ class UnseenRollbacksTest {
     readAfterUnequalSnapshots(0);
   }
 
-  @Test
-  @KnownIssue(
-      cause = "the comparison needs every shard, and reads wait only so long",
-      failsWith = "all of the commit or none")
-  void norWhileAnotherShardIsStillDown() {
+  /** The shard that is down may be the only one that names the older. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norWhileAnotherShardIsStillDown(boolean restartsAgain) {
     Seeds.run(
-        1,
+        4,
         world -> {
-          SimCluster cluster = putBackUnequally(world, 1);
-          cluster.nodes().subList(0, 3).forEach(SimNode::start);
-          world.sleep(10_000);
+          SimCluster cluster = putBackUnequally(world, 1 + (int) (world.seed() % 3));
+          SimNode down = cluster.node(1 + (int) ((world.seed() + 1) % 3));
+          List<SimNode> up = cluster.nodes().stream().filter(node -> node != down).toList();
+          up.forEach(SimNode::start);
+          world.sleep(20_000);
+          if (restartsAgain) {
+            up.forEach(SimNode::crash);
+            up.forEach(SimNode::start);
+            world.sleep(20_000);
+          }
 
           SimBranch main = cluster.client().withTimeout(1000).branch("main");
           Set<Boolean> found = new HashSet<>();
+          Set<Boolean> foundWeakly = new HashSet<>();
           for (int i = 0; i < 40; i++) {
             String id = "e" + i;
             codeOf(() -> found.add(main.strong().get(id) != null));
+            codeOf(() -> foundWeakly.add(main.weak().get(id) != null));
           }
-          assertThat(found).as("all of the commit or none").hasSizeLessThan(2);
+          assertThat(found).as("strong reads").isEmpty();
+          assertThat(foundWeakly).as("weak reads, from before the commit").containsExactly(false);
+
+          down.start();
+          world.sleep(20_000);
+          assertThatThrownBy(() -> Checks.entities(main)).hasMessageContaining("quarantined");
+        });
+  }
+
+  @Test
+  void aShardThatIsDownAfterAPowerCutHoldsUpOnlyItsOwnBranches() {
+    Seeds.run(
+        2,
+        world -> {
+          SimSpec spec =
+              SimSpec.of(4).withShards(2, 2).withRules(rules -> rules.setReplicas(1).setBalance(false));
+          SimCluster cluster = SimCluster.start(world, spec);
+          SimBranch main = cluster.client().branch("main");
+          Checks.create(main, "e", 40);
+          Set<SimNode> needed = new HashSet<>(List.of(cluster.leaderOf(0)));
+          for (int i = 0; i < 40; i++) {
+            needed.add(cluster.leaderOf(cluster.shardOf(main, "e" + i).getId()));
+          }
+          SimNode down =
+              cluster.status().getShardsList().stream()
+                  .map(shard -> cluster.leaderOf(shard.getId()))
+                  .filter(node -> !needed.contains(node))
+                  .findFirst()
+                  .orElseThrow();
+          world.sleep(5000);
+          cluster.nodes().forEach(SimNode::cutPower);
+          cluster.nodes().stream().filter(node -> node != down).forEach(SimNode::start);
+          world.sleep(20_000);
+
+          Checks.create(main, "later", 40);
+          assertThat(Checks.entities(main)).isEqualTo(81);
         });
   }
 

@@ -38,6 +38,31 @@ class OlderShardsTest {
   }
 
   @Test
+  void soIsOneWithPartOfALargeMergeThoughNoBackupCameBetween() {
+    Seeds.run(
+        2,
+        world -> {
+          Site site = new Site(world, RunningCopiesTest.SPREAD);
+          site.branch("main").fork("wet");
+          site.populate("wet", "dam", 40);
+          Graph whole = site.graph("main");
+          world.sleep(5000);
+          Runnable older = site.cluster.node((int) (world.seed() % 2)).host().backUp();
+          History.send(site, History.request("wet", "main").setPieceRecords(10));
+          world.sleep(5000);
+          site.cluster.nodes().forEach(node -> node.host().backUp().run());
+          older.run();
+          site.cluster.replication().forgetHistory();
+          site.restartWithClockError(0);
+          world.sleep(20_000);
+
+          assertThatThrownBy(() -> site.graph("main")).hasMessageContaining("quarantined");
+          site.branch("main").forkAt("whole", KeptStampTest.keptStamp(site, "main"));
+          assertThat(site.graph("whole")).isEqualTo(whole);
+        });
+  }
+
+  @Test
   void aRebaseThatTheOlderShardHasIsNotTakenBack() {
     Seeds.run(
         2,

@@ -1,48 +1,60 @@
 package org.branchgraph.core.cluster.recovery;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntFunction;
+import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClusterVersion;
+import org.branchgraph.core.catalog.Comparison;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.KeptStamps;
 import org.branchgraph.core.catalog.Resumption;
 import org.branchgraph.core.catalog.Resumptions;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.net.Method;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.shard.SharedCommit;
+import org.branchgraph.core.shard.DecidedMerge;
 import org.branchgraph.core.shard.SharedCommitList;
 import org.branchgraph.core.shard.SharedCommitService;
-import org.branchgraph.core.shard.SharedCommitVerdict;
 import org.branchgraph.core.shard.route.Router;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Quarantines the branches of a shard that lacks its part of a commit. That happens if a cluster is
- * put back from snapshots of different moments, so it is checked once after each full stop.
+ * put back from snapshots of different moments, so it is checked once after each full stop. While
+ * some shards do not answer, it frees the layers that have none of those.
  */
 public final class TornCommits {
   private static final Logger LOG = LoggerFactory.getLogger(TornCommits.class);
-  private static final long CHECK_MILLIS = 30_000;
+  private static final long ASK_MILLIS = 3000;
+  private static final long UPDATE_MILLIS = 30_000;
+  private static final long PARTIAL_PAUSE_MILLIS = 3000;
   private static final int SHARDS_AT_ONCE = 128;
 
   private final Catalog catalog;
   private final Router router;
   private Promise<Done> checking = Promise.of(Done.DONE);
+  private Deadline nextPartial;
 
   public TornCommits(Catalog catalog, Router router) {
     this.catalog = catalog;
     this.router = router;
+    nextPartial = router.lane().deadline(PARTIAL_PAUSE_MILLIS);
   }
 
   /** For the node that has the duties. It does not wait. */
@@ -51,56 +63,116 @@ public final class TornCommits {
     if (checking.isDone()
         && ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, view)
         && Resumptions.last(view) instanceof Resumption last
-        && last.getAwaitedCount() == 0
-        && last.getEra() != Figure.ERA_CHECKED.in(view)) {
-      checking = router.lane().start(() -> check(List.copyOf(view.shards()), last.getEra()));
+        && last.getEra() != Figure.ERA_CHECKED.in(view)
+        && (last.getAwaitedCount() == 0 || (allowsPartial(view) && nextPartial.passed()))) {
+      nextPartial = router.lane().deadline(PARTIAL_PAUSE_MILLIS);
+      checking = router.lane().start(() -> check(view, last));
     }
   }
 
-  private void check(List<Shard> shards, long era) {
-    Deadline deadline = router.lane().deadline(CHECK_MILLIS);
-    Map<Shard, Long> kept = findOlderShards(shards, deadline);
-    catalog.change(
-        deadline,
-        update -> {
-          if (Figure.ERA_CHECKED.in(update) != era) {
-            Figure.ERA_CHECKED.set(update, era);
-            if (!kept.isEmpty()) {
-              new KeptStamps(update, kept).quarantineAsTheyAre();
-            }
-          }
-        });
+  private static boolean allowsPartial(CatalogView view) {
+    return ClusterVersion.isInForce(ClusterVersion.SINCE_0_5_0, view);
   }
 
-  /** Each with the stamp up to which it has lost nothing. */
-  private Map<Shard, Long> findOlderShards(List<Shard> shards, Deadline deadline) {
-    Empty empty = Empty.getDefaultInstance();
-    ListMultimap<Integer, SharedCommit> expected = ArrayListMultimap.create();
-    askAll(shards, id -> router.leaderCall(id, SharedCommitService.LIST, empty, deadline))
-        .forEach(
-            list -> list.getCommitsList().forEach(each -> expected.put(each.getOther(), each)));
-    List<Shard> asked =
-        shards.stream().filter(shard -> expected.containsKey(shard.getId())).toList();
-    List<SharedCommitVerdict> verdicts =
-        askAll(
-            asked,
-            id -> {
-              var commits = SharedCommitList.newBuilder().addAllCommits(expected.get(id)).build();
-              return router.leaderCall(id, SharedCommitService.JUDGE, commits, deadline);
-            });
-    Map<Shard, Long> kept = new LinkedHashMap<>();
-    for (int i = 0; i < asked.size(); i++) {
-      if (verdicts.get(i).hasWholeUntil()) {
-        LOG.warn(
-            "Shard {} lacks a commit that another has, so its disks are older",
-            asked.get(i).getId());
-        kept.put(asked.get(i), verdicts.get(i).getWholeUntil());
+  private void check(CatalogView view, Resumption last) {
+    long era = last.getEra();
+    Comparison earlier = Resumptions.comparison(view, era);
+    List<Integer> layers =
+        earlier != null
+            ? earlier.getAwaitedLayersList()
+            : view.branches().map(Branch::getId).filter(id -> view.onlyShardOf(id) == null).toList();
+    Set<Integer> silent = new HashSet<>(last.getAwaitedList());
+    List<Shard> shards =
+        layers.stream()
+            .filter(layer -> !hasShardAmong(silent, view, layer))
+            .flatMap(layer -> view.shardsOf(layer).stream())
+            .distinct()
+            .toList();
+    Map<Shard, Long> kept = findOlderShards(view, shards, silent);
+    Comparison.Builder next = earlier == null ? Comparison.newBuilder().setEra(era) : earlier.toBuilder();
+    kept.keySet().removeIf(shard -> next.getOlderList().contains(shard.getId()));
+    kept.keySet().forEach(shard -> next.addOlder(shard.getId()));
+    next.clearAwaitedLayers()
+        .addAllAwaitedLayers(layers.stream().filter(layer -> hasShardAmong(silent, view, layer)).toList());
+    boolean whole = next.getAwaitedLayersCount() == 0 && last.getAwaitedCount() == 0;
+    if (whole || (allowsPartial(view) && !next.build().equals(earlier))) {
+      catalog.change(
+          router.lane().deadline(UPDATE_MILLIS),
+          update -> {
+            if (Figure.ERA_CHECKED.in(update) != era
+                && Objects.equals(earlier, Resumptions.comparison(update, era))) {
+              record(update, next.build(), whole, kept);
+            }
+          });
+    }
+  }
+
+  private static void record(
+      Catalog.Update update, Comparison comparison, boolean whole, Map<Shard, Long> kept) {
+    if (whole) {
+      Figure.ERA_CHECKED.set(update, comparison.getEra());
+    } else {
+      Resumptions.record(update, comparison);
+    }
+    if (!kept.isEmpty()) {
+      new KeptStamps(update, kept).quarantineAsTheyAre();
+    }
+  }
+
+  private static boolean hasShardAmong(Set<Integer> shards, CatalogView view, int layer) {
+    return view.shardsOf(layer).stream().anyMatch(shard -> shards.contains(shard.getId()));
+  }
+
+  /**
+   * Each with the stamp up to which it has lost nothing.
+   *
+   * @param silent gets those that do not answer
+   */
+  private Map<Shard, Long> findOlderShards(CatalogView view, List<Shard> shards, Set<Integer> silent) {
+    Map<Integer, SharedCommitList.Builder> expected = new HashMap<>();
+    IntFunction<SharedCommitList.Builder> expectedOf =
+        id -> expected.computeIfAbsent(id, unused -> SharedCommitList.newBuilder());
+    Set<DecidedMerge> merges = new LinkedHashSet<>();
+    for (SharedCommitList list :
+        askAll(shards, SharedCommitService.LIST, id -> Empty.getDefaultInstance(), silent).values()) {
+      list.getCommitsList().forEach(each -> expectedOf.apply(each.getOther()).addCommits(each));
+      merges.addAll(list.getMergesList());
+    }
+    for (DecidedMerge merge : merges) {
+      if (view.branch(merge.getLayer()) instanceof Branch target && target.getDeletedAt() == 0) {
+        view.shardsOf(merge.getLayer()).forEach(shard -> expectedOf.apply(shard.getId()).addMerges(merge));
       }
     }
+    List<Shard> asked = shards.stream().filter(shard -> expected.containsKey(shard.getId())).toList();
+    Map<Shard, Long> kept = new LinkedHashMap<>();
+    askAll(asked, SharedCommitService.JUDGE, id -> expectedOf.apply(id).build(), silent)
+        .forEach(
+            (shard, verdict) -> {
+              if (verdict.hasWholeUntil()) {
+                LOG.warn("Shard {} lacks a commit that another has, so its disks are older", shard.getId());
+                kept.put(shard, verdict.getWholeUntil());
+              }
+            });
     return kept;
   }
 
-  private <R> List<R> askAll(List<Shard> shards, IntFunction<R> call) {
-    return Parallel.map(router.lane(), shards, SHARDS_AT_ONCE, shard -> call.apply(shard.getId()));
+  private <Q extends MessageLite, R extends MessageLite> Map<Shard, R> askAll(
+      List<Shard> shards, Method<Q, R> method, IntFunction<Q> request, Set<Integer> silent) {
+    Map<Shard, R> answers = new LinkedHashMap<>();
+    Parallel.map(
+        router.lane(),
+        shards,
+        SHARDS_AT_ONCE,
+        shard -> {
+          int id = shard.getId();
+          try {
+            answers.put(
+                shard, router.leaderCall(id, method, request.apply(id), router.lane().deadline(ASK_MILLIS)));
+          } catch (Failure unanswered) {
+            silent.add(id);
+          }
+          return Done.DONE;
+        });
+    return answers;
   }
 }

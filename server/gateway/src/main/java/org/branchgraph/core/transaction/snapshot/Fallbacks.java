@@ -43,7 +43,9 @@ public final class Fallbacks {
   /** What one shard's replicas said a moment ago. */
   record Poll(List<ReplicaStatus> answers, boolean cutOff) {
     long stamp() {
-      return answers.stream().mapToLong(ReplicaStatus::getSafe).max().orElse(0);
+      return answers.stream()
+          .mapToLong(each -> each.getHeldAbove() == 0 ? each.getSafe() : each.getHeldAbove())
+          .max().orElse(0);
     }
   }
 
@@ -231,6 +233,6 @@ public final class Fallbacks {
     boolean waiting =
         answers.stream().anyMatch(ReplicaStatus::getAwaitsVoter)
             && answers.stream().allMatch(status -> status.getLeader().isEmpty());
-    return new Poll(answers, cutOff || waiting);
+    return new Poll(answers, cutOff || waiting || answers.stream().anyMatch(ReplicaStatus::getHeldLong));
   }
 }

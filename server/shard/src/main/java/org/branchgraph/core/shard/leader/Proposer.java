@@ -5,6 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.branchgraph.core.log.ReplicatedLog;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
@@ -19,6 +20,7 @@ import org.branchgraph.core.shard.Command;
 import org.branchgraph.core.shard.Entry;
 import org.branchgraph.core.shard.Prepared;
 import org.branchgraph.core.shard.Progress;
+import org.branchgraph.core.shard.read.EraCheck;
 import org.branchgraph.core.shard.state.Locks;
 import org.branchgraph.core.shard.state.ShardState;
 import org.branchgraph.core.shard.state.Stages;
@@ -71,6 +73,7 @@ public final class Proposer {
   }
 
   private final Lane lane;
+  private final Consumer<Entry.Builder> describeEndOfEra;
   private final Clock wall;
   private final ReplicatedLog log;
 
@@ -123,7 +126,8 @@ public final class Proposer {
   private long era;
 
   public Proposer(
-      Lane lane, Clock wall, ReplicatedLog log, ShardState state, long term, long inherited) {
+      Lane lane, Clock wall, ReplicatedLog log, ShardState state, EraCheck eraCheck, long term, long inherited) {
+    describeEndOfEra = entry -> eraCheck.describeEnd(state.progress(), entry);
     Progress start = state.progress();
     stages = state.stages;
     this.lane = lane;
@@ -460,7 +464,7 @@ public final class Proposer {
         witness(wall.now());
       }
       era = current;
-      open.setEra(era);
+      describeEndOfEra.accept(open.setEra(era));
       spreads = true;
       wall.recall(ceiling);
     }

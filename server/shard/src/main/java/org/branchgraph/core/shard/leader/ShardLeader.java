@@ -282,6 +282,7 @@ public final class ShardLeader {
     }
     replica.requireLive(request.getLayer());
     requirePermitted(request);
+    replica.eraCheck().requireWritable(state, request.getLayer());
     LayerHolds.requireWritable(state.layer(request.getLayer()));
     boolean closes = request.getStage() != 0;
     if (!closes && closing.contains(request.getLayer())) {

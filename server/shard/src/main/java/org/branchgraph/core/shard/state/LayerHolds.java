@@ -2,6 +2,7 @@ package org.branchgraph.core.shard.state;
 
 import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.shard.LayerHold;
 import org.branchgraph.core.shard.LayerState;
@@ -18,7 +19,7 @@ public final class LayerHolds {
    * What a layer's state becomes when it is told another. Holds only move forward, so a message
    * that is late or repeated does nothing, and they outlast the branch's deletion.
    */
-  static LayerState next(LayerState state, LayerState told) {
+  static LayerState next(LayerState state, LayerState told, int version) {
     if (!told.hasHold()) {
       LayerState.Builder next =
           told.toBuilder()
@@ -30,6 +31,11 @@ public final class LayerHolds {
     LayerHold.Builder hold = told.getHold().toBuilder();
     if (hold.getPhase() == LayerHold.Phase.SEALED) {
       hold.setReadableUntil(told.getSince());
+    }
+    if (hold.getPhase() == LayerHold.Phase.DECIDED && version >= ClusterVersion.SINCE_0_5_0) {
+      hold.setDecidedEpoch(hold.getEpoch()).setDecidedAt(hold.getReadableUntil() + 1);
+    } else {
+      hold.setDecidedEpoch(old.getDecidedEpoch()).setDecidedAt(old.getDecidedAt());
     }
     boolean later =
         hold.getEpoch() == old.getEpoch()

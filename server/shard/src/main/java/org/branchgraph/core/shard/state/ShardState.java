@@ -214,7 +214,7 @@ public final class ShardState {
         journal.setAhead(entry.getAhead());
       }
       if (entry.getEra() != 0) {
-        noteEndOfEra();
+        noteEndOfEra(entry);
         next.setEra(entry.getEra()).setEraStart(Math.min(progress.getCeiling(), entry.getClosed()));
         next.setLastCommit(next.hasLastCommit() ? next.getLastCommit() : next.getEraStart());
         if (next.getLastCommit() > next.getInherited()) {
@@ -224,11 +224,12 @@ public final class ShardState {
     }
 
     /** What a revival has lost is on record already. */
-    private void noteEndOfEra() {
-      if (next.getVersion() >= ClusterVersion.SINCE_0_4_1 && !next.getRevived()) {
+    private void noteEndOfEra(Entry entry) {
+      if (next.getVersion() >= ClusterVersion.SINCE_0_4_1 && !next.getRevived() && !entry.getEraUncompared()) {
         long closed = progress.getClosed();
         next.setFormerEra(
             EraEnd.newBuilder()
+                .setDoubted(entry.getEraDoubted())
                 .setClosed(closed)
                 .setNextClosed(next.getClosed())
                 .setSafe(Math.min(closed, prepares.below(0))));
@@ -433,7 +434,7 @@ public final class ShardState {
 
     private void setLayer(LayerState told) {
       int layer = told.getLayer();
-      LayerState state = LayerHolds.next(layer(layer), told);
+      LayerState state = LayerHolds.next(layer(layer), told, next.getVersion());
       boolean forgotten = state.getLife() == LayerState.Life.FORGOTTEN;
       if (state.getEpoch() < layer(layer).getEpoch()
           || (forgotten && layer(layer).getLife() != LayerState.Life.DROPPED)) {
