@@ -113,6 +113,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [unseen-time](design/unseen-time.md) | Why stops and leaps of the clock age nothing |
 | [clock-eras](design/clock-eras.md) | The age of a weak read after the clock was set back |
 | [who-and-how-much](design/who-and-how-much.md) | Commits' authors, branches' usage, and the last day's trouble |
+| [commit-lease](design/commit-lease.md) | Stopping the commits of nodes that are cut off from the catalog |
 | [revocation](design/revocation.md) | Revoking a token across a partition |
 
 ## Collection

@@ -614,6 +614,7 @@ Nobody but their author has read these yet.
 | The two tests of `ReplaysOverRemainsTest` on ids from before the upgrade run on a cluster of version 1 | A cluster that always had the marks trusts them. Each now also runs after the upgrade, and after a restore. |
 | The test of an old reach that moves at both ends demands an `unsure` conflict and both links | It demanded one link, which no merge can give without dropping unrelated ones. |
 # Tests that changed with joint consensus
+## With the lease for commits, and the quarantine after a boot
 
 No second model has read these yet.
 
@@ -624,3 +625,11 @@ No second model has read these yet.
 | `MissedChangesTest.soItDoesThoughItsLeaverWasDown` | It looks for the repair every 10 ms. It looked every 2 s, and on 2 of 30 seeds missed a repair of 1.6 s altogether |
 | `StallsTest`, `CopiesWithoutRoomTest` | Their two marked tests demanded what P1 forbids. They now demand the wait, the words of `status`, and the way out |
 | `RoundTripTest` | What it allows a heir with mirrors, it also allows one with a branch that was restored alone | Looser. Seed 9 met [an open bug](../bugs/sync/heir-lacks-unpinned-bases.md) in that form, which now has a marked test |
+| `BootTest`, `BootOverlapTest`, `LastCopyTest`, `LostNodesReturnTest`, `PowerCutTest`, the campaign's operator | They accept the branches that `retire --lost` now quarantines, and then make their former checks |
+| `Admin.revive` | It repeats the request while the reply names a wait, as the command does |
+| `RevivalOfShardsTest.soDoesItForAClientThatWritesAsSoonAsTheCutHeals` | No longer marked. It runs on six nodes, and the lost ones hold no replica of the catalog. On three or five they could be its majority |
+| `ShutOutNodesTest` and `MissedChangesTest`, the three tests of a key that was taken back | They run at cluster version 2, since 3 refuses that. `RetiredKeyTest` brings the host back with a new key |
+| The marked tests of `LimitsOfRevivalTest` (two), `RevokedTokensTest` (two) and `UnheardOutagesTest` (one) | They demanded what no node can know, and now check the stated behaviour |
+| The two marked tests of a resume with memory, and that of a client suspended with its node | Deleted. The first two restarted a process under a whole seal, which shows nothing of the generation counter. `TrueSnapshotsTest` has the third case |
+| `ReadsWithoutCatalogTest.norAStampThatWasPrunedMeanwhile` | It failed on 3 of 6 seeds under the new schedule. It could starve the shard's own leader, and now starves a node that leads neither the shard nor the catalog |
+| The campaign's clients | Once its operator has declared a node lost, they take a quarantine for `Unavailable` |

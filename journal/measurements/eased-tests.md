@@ -27,7 +27,7 @@ It keeps the old demands: 80% of that rate, and the usual p99 from 5 s after the
 
 ## A client that is suspended with its node
 
-The former demand is made by the marked test `UnheardOutagesTest.aClientThatWasSuspendedWithItsNodeIsToldTheTrueAge`.
+The former demand [cannot be met](../bugs/transactions/suspended-together.md), and its marked test has been deleted.
 
 ## Torture beside the benchmark
 

@@ -12,10 +12,12 @@
 
 **What the first version broke.** A model that tested it on real processes found four things. Lost nodes that were retired after a revival and then returned heard only that they were shut out, and ran on as a second cluster, which even welcomed a new node. They now set their data aside if the notice lists a revival that they lack. A node in service believed the notice of a peer with an old catalog, so a notice now has that catalog's version. A stopping node was shut out before its sign-off was answered, so a key is refused half a second later. And nobody said why a new address with that key was refused, so the refusing node logs it. `ShutOutNodesTest` has the first two.
 
-The same model found a deadlock. A node that had missed `retire --cancel` refused the returned host, which was its only way to a newer catalog. I first kept that as the fix's price, until the model showed that a `revive` from that node then lost a commit. So a node shuts a key out only while its copy of the catalog is under 30 s old. Otherwise it accepts the key as 0.4.0 did, and a thief who gets in then can stay. A stolen key therefore still calls for a new authority. `ShutOutNodesTest.andTheTwoMakeAMajority` shows the case.
+The same model found a deadlock. A node that had missed `retire --cancel` refused the returned host, which was its only way to a newer catalog. I first kept that as the fix's price, until the model showed that a `revive` from that node then lost a commit. So in 0.4.1 a node shut a key out only while its copy of the catalog was under 30 s old, and a thief who got in during an outage could stay. `ShutOutNodesTest.andTheTwoMakeAMajority` shows that rule, which still holds until `upgrade finish`.
 
-**Cost.** A look at a set for each frame, not timed. A host that comes back with its old key needs `retire --cancel` first. A node of release 0.4.0 ignores the new fields, and refuses nobody.
+**Made final.** The deadlock came from taking a key back, so that is now refused. The catalog's leader records each such key in a table that only grows, and so any copy, however old, is right to refuse what it lists. Dropping the 30 s alone would not have done: the set was worked out from the nodes' rows, and a new node on the same host made the old key good again. A node that returns with a new key also stops counting as absent in the same change, or that key would be retired within a second.
 
-**Still open.** A retired node that still runs stays a member, since it may hold clients' transactions and must sign off. A host whose nodes never ran this release has no number on record. Clients check only the authority and the host's name.
+**Cost.** A look at a set for each frame, not timed. A host that comes back needs a new certificate. A node of release 0.4.0 ignores the new fields, and refuses nobody.
 
-**Test.** `RetiredKeyTest` on real processes, and `TransportTest.aRetiredKeyNeitherSendsNorReceivesButIsToldSo`. `RevokedTokensTest.aRetiredNodeIsToldNothingMore` shows the node that still runs, and is marked as expected to fail.
+**Limits.** A retired node that still runs stays a member, since it may hold clients' transactions and must sign off. A host whose nodes never ran this release has no number on record. Clients check only the authority and the host's name. Telling them the serial numbers was not built: it would not protect a program that dials the retired host first, and no node refers a client there.
+
+**Test.** `RetiredKeyTest` on real processes, and `TransportTest.aRetiredKeyNeitherSendsNorReceivesButIsToldSo`. In `ShutOutNodesTest`, `onceItHasStoppedNeitherACancelNorAnOutageOfTheCatalogLetsTheKeyIn` and `aKeyStaysInServiceWhileItsRetiredNodeRuns`.

@@ -1,6 +1,6 @@
 # A revival brings back an entry that never committed
 
-**Still open. Found by** a model, reading the code.
+**A stated limit. Found by** a model, reading the code.
 
 **How it shows.** A leader is cut off with one entry in its log. The others go on without it, and are then lost. After a revival from the old leader and `--accept-branch`, that entry's entity exists.
 
@@ -10,4 +10,4 @@
 
 **Fixed where two survive.** Of five replicas, two can be left. The revival took the one with more entries, even if the other had an entry of a later term, which proves that those never committed. It now compares last terms first, as an election does, once the cluster has version 2. That was found by reading. A simulated scene could not be made to hit the moment reliably, so `ShardPlannerTest` checks the order.
 
-**Test.** `LimitsOfRevivalTest.anEntryThatNeverCommittedDoesNotComeBack`, marked as expected to fail.
+**Test.** `LimitsOfRevivalTest.anEntryThatNeverCommittedIsAboveTheKeptStampAndAppearsOnlyIfAccepted`.

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.MoveRequest;
 import org.branchgraph.api.RetireRequest;
 import org.branchgraph.api.ShardStatus;
@@ -234,7 +235,7 @@ public final class Nemesis {
           && cluster.waitsFor(node)
           && unrepaired == node
           && anotherHasBooted(node)) {
-        ClientError.codeOf(() -> cluster.declareLostAndAccept(node));
+        declareLostAndAccept(node);
       }
       world.sleep(OPERATOR_MILLIS);
     }
@@ -248,6 +249,19 @@ public final class Nemesis {
             new Episode(Fault.POWER_CUT, world.millis(), world.millis() + OPERATOR_MILLIS));
       }
       world.sleep(OPERATOR_MILLIS);
+    }
+  }
+
+  /** No machine has gone back, so whatever the command quarantines is whole. */
+  private void declareLostAndAccept(SimNode node) {
+    world.expectQuarantines();
+    if (ClientError.codeOf(() -> cluster.declareLost(node)) != ErrorCode.INVALID_ARGUMENT) {
+      world.start(
+          () -> {
+            while (ClientError.codeOf(cluster::acceptAllBranches) != null) {
+              world.sleep(OPERATOR_MILLIS);
+            }
+          });
     }
   }
 

@@ -1,8 +1,11 @@
 package org.branchgraph.sim.client;
 
+import static org.branchgraph.sim.client.ClientError.codeOf;
+
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Problem;
 import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.sim.world.World;
 import org.jspecify.annotations.Nullable;
 
 /** An error as a user would get it. One that a script does not catch fails the run. */
@@ -13,8 +16,12 @@ public final class ClientError extends RuntimeException {
   private boolean contended;
   private boolean overloaded;
 
-  ClientError(Problem problem) {
-    this(problem.getCode(), problem.getMessage());
+  ClientError(Problem problem, World world) {
+    this(
+        world.expectsQuarantines() && problem.getMessage().contains("is quarantined")
+            ? ErrorCode.UNAVAILABLE
+            : problem.getCode(),
+        problem.getMessage());
     contended = problem.getContended();
     overloaded = problem.getOverloaded();
   }

@@ -159,7 +159,7 @@ public final class SimClient {
     try {
       return reply.await(lane.deadline(millis + GRACE_MILLIS), "a reply");
     } catch (Failure failure) {
-      throw new ClientError(failure.toProblem());
+      throw new ClientError(failure.toProblem(), world);
     }
   }
 

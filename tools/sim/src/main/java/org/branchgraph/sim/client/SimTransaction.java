@@ -302,12 +302,12 @@ public final class SimTransaction implements Edits {
     return stamp;
   }
 
-  private static Reply checked(@Nullable Reply reply) {
+  private Reply checked(@Nullable Reply reply) {
     if (reply == null) {
       throw new ClientError(UNAVAILABLE, "the node did not answer");
     }
     if (reply.hasProblem()) {
-      throw new ClientError(reply.getProblem());
+      throw new ClientError(reply.getProblem(), client.world());
     }
     return reply;
   }

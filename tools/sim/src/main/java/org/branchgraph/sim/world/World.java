@@ -39,6 +39,7 @@ public final class World {
   private final Host scriptHost;
   private final Lane lane;
   private long nanos;
+  private boolean expectsQuarantines;
   private long sequence;
   private long trace;
   private final StepMeter stepMeter = new StepMeter();
@@ -88,6 +89,15 @@ public final class World {
    * by default for its cost: see journal/design/store-in-the-simulation.md. After a change to the
    * store, turn it on for all tests with {@code -Dsim.realStore=true}.
    */
+  /** From now on clients take a quarantine for a passing outage, since an operator will lift it. */
+  public void expectQuarantines() {
+    expectsQuarantines = true;
+  }
+
+  public boolean expectsQuarantines() {
+    return expectsQuarantines;
+  }
+
   public void useRealStores() {
     storesAreReal = true;
   }

@@ -108,11 +108,13 @@ class BootOverlapTest {
           cluster.nodes().forEach(SimNode::cutPower);
           cluster.nodes().subList(0, 3).forEach(SimNode::start);
           world.sleep(20_000);
-          cluster.declareLost(cluster.node(3));
+          assertThatThrownBy(() -> cluster.declareLost(cluster.node(3)))
+              .hasMessageContaining("also waits for n4");
           world.sleep(20_000);
           assertThat(cluster.replication().leaderOf(1)).isNull();
 
           cluster.declareLost(cluster.node(4));
+          cluster.declareLostAndAccept(cluster.node(3));
 
           assertThat(entities(cluster.client().branch("main"))).isEqualTo(ENTITIES + 1);
         });

@@ -442,7 +442,7 @@ class LastCopyTest {
   private static void declareLostWhenAsked(SimCluster cluster, SimNode emptied) {
     cluster.world().sleep(10_000);
     assertThat(cluster.waitsFor(emptied)).isTrue();
-    cluster.declareLost(emptied);
+    cluster.declareLostAndAccept(emptied);
   }
 
   private static SimCluster filled(World world, SimSpec spec) {

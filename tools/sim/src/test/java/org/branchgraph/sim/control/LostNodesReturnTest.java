@@ -142,7 +142,7 @@ class LostNodesReturnTest {
           lost.forEach(SimNode::start);
           world.sleep(15_000);
           // Only an operator who gives up the survivor too gets them to go on.
-          cluster.declareLost(cluster.node(0));
+          cluster.declareLostAndAccept(cluster.node(0));
           createWithText(cluster.client(cluster.node(1)).branch("main"), "acknowledged");
           if (world.seed() % 2 == 0) {
             lost.forEach(SimNode::crash);
@@ -355,7 +355,7 @@ class LostNodesReturnTest {
     disks.forEach(Runnable::run);
     nodes.forEach(SimNode::start);
     cluster.world().sleep(15_000);
-    cluster.declareLost(cluster.node(0));
+    cluster.declareLostAndAccept(cluster.node(0));
     return ids(cluster.client(nodes.getFirst()).branch("main"));
   }
 

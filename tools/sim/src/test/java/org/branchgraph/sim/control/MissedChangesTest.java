@@ -9,6 +9,7 @@ import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.MoveRequest;
 import org.branchgraph.api.NodeStatus;
 import org.branchgraph.api.RetireRequest;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.cluster.GroupChanges;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
@@ -46,7 +47,11 @@ class MissedChangesTest {
           SimCluster cluster = SimCluster.empty(world, SimSpec.of(4));
           cluster.issueCertificates();
           for (int i = 0; i < 4; i++) {
-            cluster.addNode();
+            // Only until the upgrade is finished can a key return.
+            SimNode node = cluster.addNode();
+            node.crash();
+            node.install(new ClusterVersion("0.4.1", 1, ClusterVersion.SINCE_0_4_1));
+            node.start();
           }
           cluster.awaitHealthy();
           retire(cluster, 3);

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.RetireRequest;
 import org.branchgraph.core.catalog.ClusterVersion;
+import org.branchgraph.core.net.Rpc;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -62,25 +62,17 @@ class ShutOutNodesTest {
           SimCluster cluster = certified(world);
           SimNode spare = retiredAndStopped(cluster);
           assertThatThrownBy(() -> cancel(cluster, spare)).hasMessageContaining("shut out for good");
-          cluster.client().branch("main").fork("later");
-          world.sleep(3000);
           cluster.node(1).host().store().flush();
           cluster.nodes().forEach(SimNode::crash);
           cluster.node(1).start();
           world.sleep(60_000);
 
-          AtomicInteger answers = new AtomicInteger();
-          world
-              .network()
-              .tap(
-                  (from, to, frame) -> {
-                    answers.addAndGet(to.equals(spare.address()) ? 1 : 0);
-                    return 0;
-                  });
-          spare.start();
-          world.sleep(30_000);
-
-          assertThat(answers).hasValue(0);
+          List.of(spare, cluster.node(2)).forEach(SimNode::start);
+          cluster.isolate(List.of(spare, cluster.node(1)));
+          world.sleep(5000);
+          assertThat(isAnswered(spare, cluster.node(1))).isFalse();
+          world.network().heal();
+          assertThat(isAnswered(cluster.node(2), cluster.node(1))).isTrue();
         });
   }
 
@@ -129,6 +121,16 @@ class ShutOutNodesTest {
     spare.stop();
     cluster.world().sleep(3000);
     return spare;
+  }
+
+  private static boolean isAnswered(SimNode caller, SimNode callee) {
+    Rpc rpc = caller.gateway().rpc();
+    return caller
+        .host()
+        .world()
+        .lane()
+        .on(rpc.lane(), () -> rpc.relays().ping(callee.address(), 1000).settle() == null)
+        .await();
   }
 
   private static void cancel(SimCluster cluster, SimNode node) {

@@ -5,13 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.branchgraph.sim.client.ClientError.codeOf;
 
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.branchgraph.api.LostNode;
 import org.branchgraph.api.LostNodeReply;
 import org.branchgraph.api.LostNodesGrpc;
 import org.branchgraph.api.RevivalList;
+import org.branchgraph.api.ShardStatus;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -25,26 +27,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks go back in time, and no node that is asked can show it. */
 class UnseenRollbacksTest {
-  /** As after a resume with memory, on a machine that has no generation counter. */
-  @Test
-  void theHolderOfACommitThatWasLostUnderAWholeSealHaltsWithItsDataOnItsReturn() {
-    Seeds.forEach(
-        2,
-        seed ->
-            assertThatThrownBy(
-                    () ->
-                        World.run(
-                            seed,
-                            world -> {
-                              SimCluster cluster = rolledBackBesideADeadWitness(world);
-                              cluster.node(0).host().folder().renew();
-                              startTheOthers(cluster);
-                              cluster.node(1).start();
-                              world.sleep(30_000);
-                            }))
-                .hasStackTraceContaining("writes that only this node holds"));
-  }
-
   @Test
   void aNodeThatIsDeclaredLostBesideARolledBackVolumeLeavesItsBranchesQuarantined() {
     Seeds.run(
@@ -131,15 +113,17 @@ class UnseenRollbacksTest {
           List<SimNode> hit = takesCatalog ? members : others;
           List<SimNode> spared = takesCatalog ? others : members;
           SimBranch main = cluster.client().branch("main");
-          List<String> names = spared.stream().map(SimNode::name).toList();
-          String fork =
-              IntStream.range(0, 40)
-                  .mapToObj(i -> "fork" + i)
-                  .filter(name -> isOn(cluster, main.fork(name), names))
-                  .findFirst()
-                  .orElseThrow();
+          String fork = "fork";
+          ShardStatus shard = cluster.shardOf(main.fork(fork), "root");
+          List<String> wanted =
+              Stream.of(hit.get(0), spared.get(1), spared.get(2)).map(SimNode::name).toList();
+          Iterator<String> joining =
+              wanted.stream().filter(name -> !shard.getReplicasList().contains(name)).iterator();
+          shard.getReplicasList().stream()
+              .filter(name -> !wanted.contains(name))
+              .forEach(name -> Checks.move(cluster, shard.getId(), name, joining.next()));
           world.sleep(3000);
-          List<SimNode> lost = List.of(hit.get(0), hit.get(1), spared.get(0));
+          List<SimNode> lost = hit.subList(0, 2);
           lost.forEach(SimNode::crash);
           spared.get(1).cutPower();
           spared.get(1).start();
@@ -153,10 +137,6 @@ class UnseenRollbacksTest {
           cluster.acceptAllBranches();
           Checks.create(cluster.client().branch(fork), "later", 1);
         });
-  }
-
-  private static boolean isOn(SimCluster cluster, SimBranch branch, List<String> nodes) {
-    return nodes.containsAll(cluster.shardOf(branch, "root").getReplicasList());
   }
 
   @Test

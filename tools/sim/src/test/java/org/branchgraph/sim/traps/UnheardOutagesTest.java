@@ -35,8 +35,8 @@ class UnheardOutagesTest {
           stage.cluster.replication().releaseAll();
           SimTransaction read = patient.strong();
           assertThat(IntStream.range(0, 3).mapToObj(i -> read.get(stage.gauge(i))))
-              .extracting(gauge -> Objects.requireNonNull(gauge).getPropsMap())
-              .containsOnly(Objects.requireNonNull(read.get(stage.gauge(0))).getPropsMap());
+              .extracting(gauge -> Objects.requireNonNull(gauge).getPropsList())
+              .containsOnly(Objects.requireNonNull(read.get(stage.gauge(0))).getPropsList());
         });
   }
 }

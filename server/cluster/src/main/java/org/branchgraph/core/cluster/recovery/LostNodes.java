@@ -1,6 +1,7 @@
 package org.branchgraph.core.cluster.recovery;
 
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.Empty;
@@ -19,8 +20,10 @@ import org.branchgraph.api.LostNodeReply;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogService;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.KeptStamps;
+import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.AwaitedVoter;
@@ -100,6 +103,7 @@ public final class LostNodes {
     Map<Integer, Long> kept = shardsAtRisk(catalog.view(), answers, lost, Set.of(), deadline);
     if (!kept.isEmpty()) {
       tell(DECLARE_FOR_CATALOG, lost, answering);
+      requireCatalogAwaitsOnly(lost, answers);
       catalog.on(rpc.lane()).change(deadline, update -> quarantine(update, kept));
       Quarantine.branches(catalog.view()).forEach(each -> reply.addQuarantined(each.getName()));
     }
@@ -109,6 +113,23 @@ public final class LostNodes {
         .filter(node -> !node.getAbsent())
         .forEach(node -> reply.addUnreached(node.getName()));
     return reply.setReleased(lost.stream().mapToInt(node -> waitsFor(node, answers).size()).sum()).build();
+  }
+
+  private void requireCatalogAwaitsOnly(Set<String> lost, List<NodeReport> answers) {
+    List<String> others =
+        answers.stream()
+            .flatMap(report -> report.getAwaitedList().stream())
+            .filter(each -> each.getGroup() == CatalogMachine.GROUP)
+            .map(each -> each.getVoter().getNode())
+            .filter(node -> !lost.contains(node))
+            .distinct()
+            .map(node -> catalog.view().get(CatalogTable.NODES, node) instanceof NodeRow row ? row.getName() : node)
+            .toList();
+    if (!others.isEmpty() && !catalog.on(rpc.lane()).isInReach()) {
+      throw UNAVAILABLE.because(
+          "branches must be quarantined first, and the catalog also waits for %s; start those nodes or declare them lost too, and run this again"
+              .formatted(String.join(", ", others)));
+    }
   }
 
   private String addressOfLost(String name, List<NodeReport> answers) {
