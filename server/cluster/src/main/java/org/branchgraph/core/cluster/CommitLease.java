@@ -3,9 +3,12 @@ package org.branchgraph.core.cluster;
 import static org.branchgraph.core.runtime.Done.DONE;
 import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 
+import java.util.List;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.cluster.recovery.LeaseStops;
 import org.branchgraph.core.cluster.time.ClusterClock;
+import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
@@ -16,7 +19,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lets this node's leaders take commits only within ten minutes of the catalog's last answer. So
  * nodes that are cut off stop by themselves, and a revival can wait for that ({@link LeaseStops}).
- * It is not stored: a process that starts has none. It lives on the control lane.
+ * It lives on the control lane.
+ *
+ * <p>A revival does not wait for a process that is gone. So one that starts takes up what is left
+ * of its former lease only once every node that shares a shard with it has answered. None of those
+ * has then been revived without it.
  */
 public final class CommitLease {
   public static final long MILLIS = 600_000;
@@ -24,12 +31,15 @@ public final class CommitLease {
   private static final long RENEWAL_MILLIS = 60_000;
   private static final long ATTEMPT_MILLIS = 2000;
   private static final long RETRY_MILLIS = 5000;
+  private static final long POLL_MILLIS = 500;
 
   /** By both clocks, since the monotonic one stands still while the machine is suspended. */
   private record End(long nanos, long wall) {}
 
   private final Lane lane;
+  private final Rpc rpc;
   private final String self;
+  private final NodeState state;
   private final Catalog catalog;
   private final ClusterClock clock;
   private volatile @Nullable End end;
@@ -37,13 +47,16 @@ public final class CommitLease {
 
   CommitLease(NodeParts parts) {
     lane = parts.rpc().lane();
-    self = parts.rpc().self();
+    rpc = parts.rpc();
+    self = rpc.self();
+    state = new NodeState(parts.store());
     catalog = parts.catalog().on(lane);
     clock = parts.clock();
   }
 
   void start() {
     lane.start(this::keepRenewing);
+    lane.start(this::takeUpFormer);
   }
 
   /** Any lane may ask, with its own reading of the time. */
@@ -74,11 +87,46 @@ public final class CommitLease {
 
   /** It counts from before the question, whose answer a majority of the catalog confirms. */
   private void renew() {
-    End next = new End(lane.deadline(MILLIS).nanos(), clock.wall() + MILLIS * Stamps.MILLISECOND);
+    End next = endIn(MILLIS);
+    long began = clock.isAgreed() ? clock.now() : 0;
     Deadline deadline = lane.deadline(ATTEMPT_MILLIS);
     if (catalog.refresh(deadline).get(LeaseStops.TABLE, self) != null) {
       catalog.change(deadline, update -> update.remove(LeaseStops.TABLE, self));
     }
     end = next;
+    state.setLeaseStart(began);
+  }
+
+  private void takeUpFormer() {
+    long began = state.leaseStart();
+    while (end == null && began != 0) {
+      lane.sleep(POLL_MILLIS);
+      long used = (clock.now() - began) / Stamps.MILLISECOND;
+      if (end == null && clock.isAgreed()) {
+        End rest = endIn(MILLIS - used);
+        if (used < 0 || used >= MILLIS) {
+          return;
+        } else if (allPeersAnswer() && end == null) {
+          end = rest;
+        }
+      }
+    }
+  }
+
+  private boolean allPeersAnswer() {
+    CatalogView view = catalog.view();
+    return view.shards().stream()
+        .map(shard -> GroupChanges.hosts(view, shard))
+        .filter(hosts -> hosts.contains(self))
+        .flatMap(List::stream)
+        .distinct()
+        .map(node -> rpc.relays().ping(node, ATTEMPT_MILLIS))
+        .toList()
+        .stream()
+        .allMatch(answer -> answer.settle() == null);
+  }
+
+  private End endIn(long millis) {
+    return new End(lane.nanos() + millis * 1_000_000, clock.wall() + millis * Stamps.MILLISECOND);
   }
 }

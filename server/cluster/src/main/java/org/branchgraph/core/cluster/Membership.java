@@ -252,9 +252,9 @@ public final class Membership {
     if (!known) {
       registered.await();
     }
-    lease.start();
     roomWatch.start();
     timeKeeper.start(hosting::start);
+    lease.start();
     movers.forEach(Mover::start);
     waits.start();
     standing.start();

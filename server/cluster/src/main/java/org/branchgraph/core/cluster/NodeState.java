@@ -21,6 +21,7 @@ public final class NodeState {
   private static final byte[] DISK = key('D');
   private static final byte[] CHARTER = key('C');
   private static final byte[] TIME = key('T');
+  private static final byte[] LEASE_START = key('L');
   private static final byte[] REVIVAL_DOUBT = key('Q');
   private static final char TENANCIES = 'R';
   private static final char VACANCIES = 'V';
@@ -61,6 +62,15 @@ public final class NodeState {
   public void setTimeDurably(long stamp) {
     setTime(stamp);
     store.flush();
+  }
+
+  /** When, by the cluster's clock, a {@link CommitLease} of this node began; 0 if unknown. */
+  long leaseStart() {
+    return number(LEASE_START);
+  }
+
+  void setLeaseStart(long stamp) {
+    put(LEASE_START, Longs.toByteArray(stamp));
   }
 
   public RevivalDoubt revivalDoubt() {

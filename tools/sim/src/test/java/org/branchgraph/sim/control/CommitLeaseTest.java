@@ -87,6 +87,26 @@ class CommitLeaseTest {
   }
 
   @Test
+  void aRestartAmongAllPeersKeepsWhatIsLeftOfTheLease() {
+    Seeds.run(
+        1,
+        world -> {
+          Scene scene = Scene.in(world);
+          List<SimNode> side = Outages.offTheCatalog(scene.cluster);
+          scene.cluster.isolate(side);
+          world.sleep(5 * MINUTE);
+          side.forEach(node -> node.host().store().flush());
+          side.forEach(SimNode::crash);
+          side.forEach(SimNode::start);
+          world.sleep(MINUTE);
+          scene.writeApart();
+
+          world.sleep(5 * MINUTE);
+          assertThatThrownBy(scene::writeApart).hasMessageContaining("has not heard the catalog");
+        });
+  }
+
+  @Test
   void aSuspensionCounts() {
     Seeds.run(
         2,
@@ -138,11 +158,12 @@ class CommitLeaseTest {
   }
 
   @Test
-  void norForProcessesThatAreGoneSinceTheyStartWithoutALease() {
+  void norForProcessesThatAreGoneWhichGetNoLeaseWhileAPeerIsSilent() {
     Seeds.run(
         2,
         world -> {
           Scene scene = Scene.in(world);
+          scene.apart.forEach(node -> node.host().store().flush());
           scene.apart.forEach(SimNode::crash);
           world.sleep(5000);
           assertThat(scene.admin().reviveIfDue(scene.apart).getQuarantinedList()).isNotEmpty();
