@@ -131,18 +131,16 @@ public final class NodeProcess {
       new StoreRepair(folder, settings.storeBytes()).run();
     }
     Path tally = notes.tallyIn(settings.memoryDir());
-    VmGeneration generation = VmGeneration.open(settings.vmclock(), emergencies::resumedFromSnapshot);
+    VmGeneration generation =
+        VmGeneration.open(settings.vmclock(), emergencies::resumedFromSnapshot);
     generation.breakSealOfAnother(tally);
     Machinery machinery =
         Machinery.open(
             address,
             credentials.forPeers,
             folder,
-            new Tallies(
-                tally,
-                notes.tallyOf(folder),
-                settings.trustsDiskAfterBoot()),
- generation,
+            new Tallies(tally, notes.tallyOf(folder), settings.trustsDiskAfterBoot()),
+            generation,
             settings.lanes(),
             settings.storeBytes(),
             emergencies);

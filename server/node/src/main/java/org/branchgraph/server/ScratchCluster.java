@@ -103,7 +103,15 @@ final class ScratchCluster implements Closeable, RaftReplication.Alarms {
     DataFolder folder = DataFolder.open(dir.resolve(name), address.forPeers());
     parts.register(folder::close);
     Machinery machinery =
-        Machinery.open(address, certificates, folder, Tallies.NONE, VmGeneration.NONE, LANES, STORE_BYTES, this);
+        Machinery.open(
+            address,
+            certificates,
+            folder,
+            Tallies.NONE,
+            VmGeneration.NONE,
+            LANES,
+            STORE_BYTES,
+            this);
     var settings =
         new NodeSettings(
             name,

@@ -90,7 +90,8 @@ final class VmGeneration {
                       FunctionDescriptor.of(
                           ADDRESS, ADDRESS, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG))
                   .invokeExact(MemorySegment.NULL, BYTES, PROT_READ, MAP_SHARED, file, 0L);
-      int unused = (int) Libc.function("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT)).invokeExact(file);
+      int unused =
+          (int) Libc.function("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT)).invokeExact(file);
       return page.address() == MAP_FAILED ? null : page.reinterpret(BYTES);
     } catch (Throwable e) {
       throw new AssertionError("a call of the C library throws nothing", e);

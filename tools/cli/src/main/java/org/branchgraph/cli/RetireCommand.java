@@ -77,7 +77,8 @@ final class RetireCommand extends ClientCommand {
     }
     var request = LostNode.newBuilder().setNode(nodes.getFirst()).addAllOthers(others(nodes));
     LostNodeReply reply = db.call(LostNodesGrpc.getDeclareLostMethod(), request.build());
-    output.progress("%s replicas no longer wait for %s.".formatted(reply.getReleased(), list(nodes)));
+    output.progress(
+        "%s replicas no longer wait for %s.".formatted(reply.getReleased(), list(nodes)));
     if (reply.getQuarantinedCount() > 0) {
       output.progress(QUARANTINE.formatted(list(reply.getQuarantinedList())));
     }
@@ -149,7 +150,8 @@ final class RetireCommand extends ClientCommand {
   }
 
   private static boolean isAmong(NodeStatus node, List<String> named) {
-    return Stream.of(node.getName(), node.getAddress(), node.getPeerAddress()).anyMatch(named::contains);
+    return Stream.of(node.getName(), node.getAddress(), node.getPeerAddress())
+        .anyMatch(named::contains);
   }
 
   private static List<String> others(List<String> named) {

@@ -79,7 +79,8 @@ class ResumedMachineTest {
 
   private static void put(Path device, int offset, long value) throws IOException {
     try (FileChannel file = FileChannel.open(device, WRITE)) {
-      file.write(ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN).putLong(0, value), offset);
+      file.write(
+          ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN).putLong(0, value), offset);
     }
   }
 

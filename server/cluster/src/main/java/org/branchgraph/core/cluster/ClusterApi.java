@@ -110,7 +110,10 @@ public final class ClusterApi {
 
   private LostNodeReply declareLost(Caller caller, LostNode request, Deadline deadline) {
     LostNodeReply reply = membership.declareLost(lane, request, deadline);
-    LOG.warn("User '{}' has declared {} lost", caller.user(), String.join(", ", names(request.getNode(), request.getOthersList())));
+    LOG.warn(
+        "User '{}' has declared {} lost",
+        caller.user(),
+        String.join(", ", names(request.getNode(), request.getOthersList())));
     return reply;
   }
 
@@ -156,14 +159,18 @@ public final class ClusterApi {
             .toList();
     nodes.forEach(node -> change.requireUnchanged(update, CatalogTable.NODES, node.getAddress()));
     int replicas = NodeRoster.rules(update).getReplicas();
-    long staying = NodeRoster.staying(update).stream().filter(each -> !nodes.contains(each)).count();
+    long staying =
+        NodeRoster.staying(update).stream().filter(each -> !nodes.contains(each)).count();
     if (!request.getCancel() && staying < replicas) {
       throw INVALID_ARGUMENT.because(
           "without '%s' there would be %s nodes for %s replicas; add a node first"
               .formatted(
-                  nodes.stream().map(NodeRow::getName).collect(Collectors.joining("', '")), staying, replicas));
+                  nodes.stream().map(NodeRow::getName).collect(Collectors.joining("', '")),
+                  staying,
+                  replicas));
     }
-    boolean lost = request.getLost() && ClusterVersion.isInForce(ClusterVersion.SINCE_0_5_0, update);
+    boolean lost =
+        request.getLost() && ClusterVersion.isInForce(ClusterVersion.SINCE_0_5_0, update);
     for (NodeRow node : nodes) {
       NodeRow.Builder row = node.toBuilder().setRetiring(!request.getCancel());
       if (request.getCancel()) {

@@ -352,7 +352,8 @@ public final class Membership {
     if (!joined || draining) {
       throw UNAVAILABLE.because("node " + self.getName() + " is starting or stopping");
     }
-    boolean unfit = warming.isUnderWay() || !hosting.underRepair().isEmpty() || !lease.isHeld(lane.nanos());
+    boolean unfit =
+        warming.isUnderWay() || !hosting.underRepair().isEmpty() || !lease.isHeld(lane.nanos());
     return Willingness.newBuilder().setWarming(unfit).build();
   }
 

@@ -38,7 +38,8 @@ public final class RetiredKeys {
     duties.every(
         PERIOD_MILLIS,
         () -> {
-          if (areFinal(catalog.view()) && !recorded(catalog.view()).containsAll(due(catalog.view()))) {
+          if (areFinal(catalog.view())
+              && !recorded(catalog.view()).containsAll(due(catalog.view()))) {
             catalog.change(lane.deadline(UPDATE_MILLIS), RetiredKeys::record);
           }
         });
@@ -59,7 +60,9 @@ public final class RetiredKeys {
   }
 
   private static Set<Long> recorded(CatalogView view) {
-    return view.rows(TABLE, "").values().stream().map(Int64Value::getValue).collect(Collectors.toSet());
+    return view.rows(TABLE, "").values().stream()
+        .map(Int64Value::getValue)
+        .collect(Collectors.toSet());
   }
 
   static void requireGood(CatalogView view, NodeRow node) {

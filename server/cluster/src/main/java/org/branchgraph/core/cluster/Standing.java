@@ -138,7 +138,8 @@ public final class Standing {
       return;
     }
     NodeRow.Builder right = known.toBuilder().clearLost().setKnowsRetired(lease != null);
-    if (ClusterVersion.isInForce(ClusterVersion.SINCE_0_5_0, view) && !right.build().equals(known)) {
+    if (ClusterVersion.isInForce(ClusterVersion.SINCE_0_5_0, view)
+        && !right.build().equals(known)) {
       // It must still know after a crash.
       Hosting.flush(lane, store);
       catalog

@@ -37,7 +37,8 @@ public final class TokenCopy {
   private final Runnable requireNotResumed;
   private volatile boolean caughtUp;
 
-  public TokenCopy(Rpc rpc, CatalogService catalog, BooleanSupplier folderMayBeOld, Runnable requireNotResumed) {
+  public TokenCopy(
+      Rpc rpc, CatalogService catalog, BooleanSupplier folderMayBeOld, Runnable requireNotResumed) {
     this.requireNotResumed = requireNotResumed;
     this.rpc = rpc;
     this.catalog = catalog;

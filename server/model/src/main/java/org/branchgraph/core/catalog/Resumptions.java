@@ -18,7 +18,9 @@ public final class Resumptions {
 
   /** Null unless the shards have been compared in part, in that era. */
   public static @Nullable Comparison comparison(CatalogView catalog, long era) {
-    return catalog.get(COMPARISON, "") instanceof Comparison row && row.getEra() == era ? row : null;
+    return catalog.get(COMPARISON, "") instanceof Comparison row && row.getEra() == era
+        ? row
+        : null;
   }
 
   public static void record(Catalog.Update update, Comparison comparison) {

@@ -1,7 +1,5 @@
 package org.branchgraph.sim.client;
 
-import static org.branchgraph.sim.client.ClientError.codeOf;
-
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Problem;
 import org.branchgraph.core.runtime.Invariants;

@@ -84,11 +84,6 @@ public final class World {
     cachesMayBePoor = false;
   }
 
-  /**
-   * The hosts that are made afterwards run the real store, checked against its model. That is off
-   * by default for its cost: see journal/design/store-in-the-simulation.md. After a change to the
-   * store, turn it on for all tests with {@code -Dsim.realStore=true}.
-   */
   /** From now on clients take a quarantine for a passing outage, since an operator will lift it. */
   public void expectQuarantines() {
     expectsQuarantines = true;
@@ -98,6 +93,11 @@ public final class World {
     return expectsQuarantines;
   }
 
+  /**
+   * The hosts that are made afterwards run the real store, checked against its model. That is off
+   * by default for its cost: see journal/design/store-in-the-simulation.md. After a change to the
+   * store, turn it on for all tests with {@code -Dsim.realStore=true}.
+   */
   public void useRealStores() {
     storesAreReal = true;
   }

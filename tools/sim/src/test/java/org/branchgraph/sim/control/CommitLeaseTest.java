@@ -133,7 +133,9 @@ class CommitLeaseTest {
           assertThat(scene.admin().plan(scene.apart).getWaitMillis()).isGreaterThan(9 * MINUTE);
 
           RevivalList early = scene.admin().reviveIfDue(scene.apart);
-          assertThat(early.getRevivalsList()).isNotEmpty().noneMatch(each -> each.getObstacle().isEmpty());
+          assertThat(early.getRevivalsList())
+              .isNotEmpty()
+              .noneMatch(each -> each.getObstacle().isEmpty());
           assertThat(early.getQuarantinedList()).isEmpty();
           scene.writeApart();
 

@@ -59,11 +59,7 @@ class RevivalOfShardsTest {
   private static void loseTwoNodesUnderLoad(World world, Fate fate, boolean waitsAfterHeal) {
     SimSpec spec = SimSpec.of(waitsAfterHeal ? world.pick(List.of(3, 3, 5)) : 6);
     SimCluster cluster = SimCluster.start(world, spec.withRules(rules -> rules.setBalance(false)));
-    List<SimNode> nodes = new ArrayList<>(cluster.nodes());
-    Collections.shuffle(nodes, world.random());
-    if (!waitsAfterHeal) {
-      nodes.sort(Comparator.comparing(Outages.onTheCatalog(cluster)::contains));
-    }
+    List<SimNode> nodes = shuffled(cluster, !waitsAfterHeal);
     List<SimNode> lost = nodes.subList(0, 2);
     SimNode[] left = nodes.subList(2, nodes.size()).toArray(SimNode[]::new);
     SimBranch main = cluster.client(left).branch("main");
@@ -313,6 +309,15 @@ class RevivalOfShardsTest {
     revive(cluster, new SimNode[] {cluster.node(0)}, lost, true);
     world.sleep(15_000);
     return cluster;
+  }
+
+  private static List<SimNode> shuffled(SimCluster cluster, boolean catalogLast) {
+    List<SimNode> nodes = new ArrayList<>(cluster.nodes());
+    Collections.shuffle(nodes, cluster.world().random());
+    if (catalogLast) {
+      nodes.sort(Comparator.comparing(Outages.onTheCatalog(cluster)::contains));
+    }
+    return nodes;
   }
 
   private static void startEmpty(SimNode node) {

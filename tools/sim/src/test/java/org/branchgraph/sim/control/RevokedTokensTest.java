@@ -89,7 +89,6 @@ class RevokedTokensTest {
         });
   }
 
-
   @Test
   void aNodeThatIsCutOffIsNamedAndServesTheTokenUntilItHears() {
     Seeds.run(
@@ -140,7 +139,6 @@ class RevokedTokensTest {
           assertThatThrownBy(olga::revoke).hasMessageContaining("may still accept it: n3");
         });
   }
-
 
   @Test
   void aRetiredNodeThatIsCutOffServesNoTokenWhoseRevocationHasSucceeded() {

@@ -61,7 +61,8 @@ class ShutOutNodesTest {
         world -> {
           SimCluster cluster = certified(world);
           SimNode spare = retiredAndStopped(cluster);
-          assertThatThrownBy(() -> cancel(cluster, spare)).hasMessageContaining("shut out for good");
+          assertThatThrownBy(() -> cancel(cluster, spare))
+              .hasMessageContaining("shut out for good");
           cluster.node(1).host().store().flush();
           cluster.nodes().forEach(SimNode::crash);
           cluster.node(1).start();
@@ -99,7 +100,8 @@ class ShutOutNodesTest {
   }
 
   private static SimCluster takenBackBehindOneNodesBack(World world) {
-    SimCluster cluster = certified(world, new ClusterVersion("0.4.1", 1, ClusterVersion.SINCE_0_4_1));
+    SimCluster cluster =
+        certified(world, new ClusterVersion("0.4.1", 1, ClusterVersion.SINCE_0_4_1));
     SimNode spare = retiredAndStopped(cluster);
     SimNode unaware = cluster.node(1);
     unaware.host().store().flush();

@@ -131,7 +131,8 @@ class UnseenRollbacksTest {
 
           RevivalList report = new Admin(cluster.keyHolder(hit.get(2))).revive(lost);
 
-          assertThat(report.getRevivalsList()).noneMatch(each -> each.getBranchesList().contains(fork));
+          assertThat(report.getRevivalsList())
+              .noneMatch(each -> each.getBranchesList().contains(fork));
           assertThat(report.getQuarantinedList()).anyMatch(each -> each.getName().equals(fork));
           world.sleep(5000);
           cluster.acceptAllBranches();
@@ -190,7 +191,9 @@ class UnseenRollbacksTest {
         2,
         world -> {
           SimSpec spec =
-              SimSpec.of(4).withShards(2, 2).withRules(rules -> rules.setReplicas(1).setBalance(false));
+              SimSpec.of(4)
+                  .withShards(2, 2)
+                  .withRules(rules -> rules.setReplicas(1).setBalance(false));
           SimCluster cluster = SimCluster.start(world, spec);
           SimBranch main = cluster.client().branch("main");
           Checks.create(main, "e", 40);

@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.sim.Seeds;
-import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.junit.jupiter.api.Test;

@@ -109,7 +109,8 @@ public final class LeaseStops {
 
   void requireUnchanged(Catalog.Update update, CatalogView view, Collection<String> nodes) {
     for (String node : areInForce() ? nodes : List.<String>of()) {
-      if (!(view.get(TABLE, node) instanceof LeaseStop stop && stop.equals(update.get(TABLE, node)))) {
+      if (!(view.get(TABLE, node) instanceof LeaseStop stop
+          && stop.equals(update.get(TABLE, node)))) {
         throw UNAVAILABLE.because(node + " has reached the catalog meanwhile; try again");
       }
     }

@@ -46,7 +46,8 @@ import org.branchgraph.core.runtime.Promise;
  * among the groups that wait, so this goes by the node's own copy. It lives on the control lane.
  *
  * <p>A folder that cannot be shown to be current may have been rolled back, and have shared commits
- * with the lost nodes alone. The branches on such shards are quarantined, before those shards go on.
+ * with the lost nodes alone. The branches on such shards are quarantined, before those shards go
+ * on.
  */
 public final class LostNodes {
   private static final Method<LostNode, Empty> DECLARE =
@@ -112,7 +113,9 @@ public final class LostNodes {
         .filter(node -> !told.contains(node.getAddress()) && !lost.contains(node.getAddress()))
         .filter(node -> !node.getAbsent())
         .forEach(node -> reply.addUnreached(node.getName()));
-    return reply.setReleased(lost.stream().mapToInt(node -> waitsFor(node, answers).size()).sum()).build();
+    return reply
+        .setReleased(lost.stream().mapToInt(node -> waitsFor(node, answers).size()).sum())
+        .build();
   }
 
   private void requireCatalogAwaitsOnly(Set<String> lost, List<NodeReport> answers) {
@@ -123,7 +126,11 @@ public final class LostNodes {
             .map(each -> each.getVoter().getNode())
             .filter(node -> !lost.contains(node))
             .distinct()
-            .map(node -> catalog.view().get(CatalogTable.NODES, node) instanceof NodeRow row ? row.getName() : node)
+            .map(
+                node ->
+                    catalog.view().get(CatalogTable.NODES, node) instanceof NodeRow row
+                        ? row.getName()
+                        : node)
             .toList();
     if (!others.isEmpty() && !catalog.on(rpc.lane()).isInReach()) {
       throw UNAVAILABLE.because(
@@ -135,7 +142,9 @@ public final class LostNodes {
   private String addressOfLost(String name, List<NodeReport> answers) {
     // An old copy of the catalog may lack the node, which `status` then names by its address.
     String address =
-        waitsFor(name, answers).isEmpty() ? NodeRoster.find(catalog.view(), name).getAddress() : name;
+        waitsFor(name, answers).isEmpty()
+            ? NodeRoster.find(catalog.view(), name).getAddress()
+            : name;
     List<AwaitedVoter> waits = waitsFor(address, answers);
     if (answers.stream()
         .filter(report -> report.getAddress().equals(address))
@@ -186,7 +195,9 @@ public final class LostNodes {
     }
     List<String> holders =
         answers.stream()
-            .filter(each -> each.getReplicasList().stream().anyMatch(one -> hit.contains(one.getGroup())))
+            .filter(
+                each ->
+                    each.getReplicasList().stream().anyMatch(one -> hit.contains(one.getGroup())))
             .map(NodeReport::getAddress)
             .toList();
     Map<Integer, Long> safe = inventories.safeStamps(holders, deadline);
@@ -200,7 +211,8 @@ public final class LostNodes {
         answers.stream()
             .filter(each -> voters.contains(each.getAddress()) && !lost.contains(each.getAddress()))
             .filter(each -> !each.getDoubtedList().contains(shard))
-            .filter(each -> each.getReplicasList().stream().anyMatch(one -> one.getGroup() == shard))
+            .filter(
+                each -> each.getReplicasList().stream().anyMatch(one -> one.getGroup() == shard))
             .count();
     return !Collections.disjoint(voters, lost) && 2 * current <= voters.size();
   }
@@ -208,7 +220,8 @@ public final class LostNodes {
   /** The copy of the catalog may be old, and a replica says whom it awaits only after a moment. */
   private static Set<String> voters(CatalogView view, int shard, NodeReport report) {
     return Stream.concat(
-            Stream.ofNullable(view.shard(shard)).flatMap(row -> GroupChanges.hosts(view, row).stream()),
+            Stream.ofNullable(view.shard(shard))
+                .flatMap(row -> GroupChanges.hosts(view, row).stream()),
             report.getAwaitedList().stream()
                 .filter(awaited -> awaited.getGroup() == shard)
                 .map(awaited -> awaited.getVoter().getNode()))
@@ -255,7 +268,8 @@ public final class LostNodes {
     LostNode notice = LostNode.newBuilder().setNode(lost).build();
     for (int tries = 0; ; tries++) {
       Failure failure =
-          rpc.call(node, Exchange.CONTROL_SLOT, method, notice, deadline.within(TRY_MILLIS)).settle();
+          rpc.call(node, Exchange.CONTROL_SLOT, method, notice, deadline.within(TRY_MILLIS))
+              .settle();
       if (failure == null) {
         return;
       }

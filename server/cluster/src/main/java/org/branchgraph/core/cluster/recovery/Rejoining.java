@@ -107,7 +107,9 @@ public final class Rejoining implements Identity {
     catalog.watch(List.of(RevivalLog.TABLE), this::readIdentity);
     ownCertificate = parts.settings().certificate();
     readRetiredKeys();
-    catalog.watch(List.of(CatalogTable.NODES, GroupChanges.TABLE, RetiredKeys.TABLE, ClusterVersion.TABLE), this::followRetiredKeys);
+    catalog.watch(
+        List.of(CatalogTable.NODES, GroupChanges.TABLE, RetiredKeys.TABLE, ClusterVersion.TABLE),
+        this::followRetiredKeys);
     rpc.serve(CLAIM, (slot, request) -> grant(request));
   }
 
@@ -165,7 +167,8 @@ public final class Rejoining implements Identity {
   public boolean shutsOut(long certificate) {
     return !retiredKeys.isEmpty()
         && retiredKeys.contains(certificate)
-        && (RetiredKeys.areFinal(catalog.view()) || catalog.on(lane).ageMillis() < SHUTTING_OUT_MILLIS);
+        && (RetiredKeys.areFinal(catalog.view())
+            || catalog.on(lane).ageMillis() < SHUTTING_OUT_MILLIS);
   }
 
   @Override

@@ -80,7 +80,10 @@ public final class TornCommits {
     List<Integer> layers =
         earlier != null
             ? earlier.getAwaitedLayersList()
-            : view.branches().map(Branch::getId).filter(id -> view.onlyShardOf(id) == null).toList();
+            : view.branches()
+                .map(Branch::getId)
+                .filter(id -> view.onlyShardOf(id) == null)
+                .toList();
     Set<Integer> silent = new HashSet<>(last.getAwaitedList());
     List<Shard> shards =
         layers.stream()
@@ -89,11 +92,13 @@ public final class TornCommits {
             .distinct()
             .toList();
     Map<Shard, Long> kept = findOlderShards(view, shards, silent);
-    Comparison.Builder next = earlier == null ? Comparison.newBuilder().setEra(era) : earlier.toBuilder();
+    Comparison.Builder next =
+        earlier == null ? Comparison.newBuilder().setEra(era) : earlier.toBuilder();
     kept.keySet().removeIf(shard -> next.getOlderList().contains(shard.getId()));
     kept.keySet().forEach(shard -> next.addOlder(shard.getId()));
     next.clearAwaitedLayers()
-        .addAllAwaitedLayers(layers.stream().filter(layer -> hasShardAmong(silent, view, layer)).toList());
+        .addAllAwaitedLayers(
+            layers.stream().filter(layer -> hasShardAmong(silent, view, layer)).toList());
     boolean whole = next.getAwaitedLayersCount() == 0 && last.getAwaitedCount() == 0;
     if (whole || (allowsPartial(view) && !next.build().equals(earlier))) {
       catalog.change(
@@ -128,28 +133,34 @@ public final class TornCommits {
    *
    * @param silent gets those that do not answer
    */
-  private Map<Shard, Long> findOlderShards(CatalogView view, List<Shard> shards, Set<Integer> silent) {
+  private Map<Shard, Long> findOlderShards(
+      CatalogView view, List<Shard> shards, Set<Integer> silent) {
     Map<Integer, SharedCommitList.Builder> expected = new HashMap<>();
     IntFunction<SharedCommitList.Builder> expectedOf =
         id -> expected.computeIfAbsent(id, unused -> SharedCommitList.newBuilder());
     Set<DecidedMerge> merges = new LinkedHashSet<>();
     for (SharedCommitList list :
-        askAll(shards, SharedCommitService.LIST, id -> Empty.getDefaultInstance(), silent).values()) {
+        askAll(shards, SharedCommitService.LIST, id -> Empty.getDefaultInstance(), silent)
+            .values()) {
       list.getCommitsList().forEach(each -> expectedOf.apply(each.getOther()).addCommits(each));
       merges.addAll(list.getMergesList());
     }
     for (DecidedMerge merge : merges) {
       if (view.branch(merge.getLayer()) instanceof Branch target && target.getDeletedAt() == 0) {
-        view.shardsOf(merge.getLayer()).forEach(shard -> expectedOf.apply(shard.getId()).addMerges(merge));
+        view.shardsOf(merge.getLayer())
+            .forEach(shard -> expectedOf.apply(shard.getId()).addMerges(merge));
       }
     }
-    List<Shard> asked = shards.stream().filter(shard -> expected.containsKey(shard.getId())).toList();
+    List<Shard> asked =
+        shards.stream().filter(shard -> expected.containsKey(shard.getId())).toList();
     Map<Shard, Long> kept = new LinkedHashMap<>();
     askAll(asked, SharedCommitService.JUDGE, id -> expectedOf.apply(id).build(), silent)
         .forEach(
             (shard, verdict) -> {
               if (verdict.hasWholeUntil()) {
-                LOG.warn("Shard {} lacks a commit that another has, so its disks are older", shard.getId());
+                LOG.warn(
+                    "Shard {} lacks a commit that another has, so its disks are older",
+                    shard.getId());
                 kept.put(shard, verdict.getWholeUntil());
               }
             });
@@ -167,7 +178,9 @@ public final class TornCommits {
           int id = shard.getId();
           try {
             answers.put(
-                shard, router.leaderCall(id, method, request.apply(id), router.lane().deadline(ASK_MILLIS)));
+                shard,
+                router.leaderCall(
+                    id, method, request.apply(id), router.lane().deadline(ASK_MILLIS)));
           } catch (Failure unanswered) {
             silent.add(id);
           }

@@ -64,7 +64,11 @@ public final class UnsafeRecovery {
   private final LeaseStops leases;
 
   public UnsafeRecovery(
-      NodeParts parts, Inventories inventories, Rejoining rejoining, LostNodes lostNodes, LeaseStops leases) {
+      NodeParts parts,
+      Inventories inventories,
+      Rejoining rejoining,
+      LostNodes lostNodes,
+      LeaseStops leases) {
     this.lostNodes = lostNodes;
     this.leases = leases;
     self = parts.rpc().self();
@@ -228,7 +232,9 @@ public final class UnsafeRecovery {
     }
     own.setSurvivor(casualties.name(founder.getNode()));
     return reply(
-        Stream.concat(Stream.of(own.build()), shards.report().stream()).toList(), request, waitMillis);
+        Stream.concat(Stream.of(own.build()), shards.report().stream()).toList(),
+        request,
+        waitMillis);
   }
 
   /** The nodes that joined in versions of the catalog which are lost. */

@@ -45,7 +45,8 @@ public final class Fallbacks {
     long stamp() {
       return answers.stream()
           .mapToLong(each -> each.getHeldAbove() == 0 ? each.getSafe() : each.getHeldAbove())
-          .max().orElse(0);
+          .max()
+          .orElse(0);
     }
   }
 
@@ -233,6 +234,7 @@ public final class Fallbacks {
     boolean waiting =
         answers.stream().anyMatch(ReplicaStatus::getAwaitsVoter)
             && answers.stream().allMatch(status -> status.getLeader().isEmpty());
-    return new Poll(answers, cutOff || waiting || answers.stream().anyMatch(ReplicaStatus::getHeldLong));
+    return new Poll(
+        answers, cutOff || waiting || answers.stream().anyMatch(ReplicaStatus::getHeldLong));
   }
 }

@@ -126,7 +126,13 @@ public final class Proposer {
   private long era;
 
   public Proposer(
-      Lane lane, Clock wall, ReplicatedLog log, ShardState state, EraCheck eraCheck, long term, long inherited) {
+      Lane lane,
+      Clock wall,
+      ReplicatedLog log,
+      ShardState state,
+      EraCheck eraCheck,
+      long term,
+      long inherited) {
     describeEndOfEra = entry -> eraCheck.describeEnd(state.progress(), entry);
     Progress start = state.progress();
     stages = state.stages;

@@ -90,7 +90,8 @@ public final class EraCheck {
       boolean inDoubt =
           isAwaited(view, progress, each -> each == layer) || isQuarantined(view, layer, stamp);
       if (inDoubt
-          && (former.getDoubted() || waited(former) < (allResumed ? COMPARING_MAX : RESUMING_MAX))) {
+          && (former.getDoubted()
+              || waited(former) < (allResumed ? COMPARING_MAX : RESUMING_MAX))) {
         throw LOCKED.because(
             "the branch's shards must all be compared after a restart; try again shortly, or see `branchgraph status`");
       }

@@ -225,7 +225,9 @@ public final class ShardState {
 
     /** What a revival has lost is on record already. */
     private void noteEndOfEra(Entry entry) {
-      if (next.getVersion() >= ClusterVersion.SINCE_0_4_1 && !next.getRevived() && !entry.getEraUncompared()) {
+      if (next.getVersion() >= ClusterVersion.SINCE_0_4_1
+          && !next.getRevived()
+          && !entry.getEraUncompared()) {
         long closed = progress.getClosed();
         next.setFormerEra(
             EraEnd.newBuilder()
