@@ -631,5 +631,4 @@ No second model has read these yet.
 | `ShutOutNodesTest` and `MissedChangesTest`, the three tests of a key that was taken back | They run at cluster version 2, since 3 refuses that. `RetiredKeyTest` brings the host back with a new key |
 | The marked tests of `LimitsOfRevivalTest` (two), `RevokedTokensTest` (two) and `UnheardOutagesTest` (one) | They demanded what no node can know, and now check the stated behaviour |
 | The two marked tests of a resume with memory, and that of a client suspended with its node | Deleted. The first two restarted a process under a whole seal, which shows nothing of the generation counter. `TrueSnapshotsTest` has the third case |
-| `ReadsWithoutCatalogTest.norAStampThatWasPrunedMeanwhile` | It failed on 3 of 6 seeds under the new schedule. It could starve the shard's own leader, and now starves a node that leads neither the shard nor the catalog |
 | The campaign's clients | Once its operator has declared a node lost, they take a quarantine for `Unavailable` |

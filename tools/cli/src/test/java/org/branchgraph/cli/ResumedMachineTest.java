@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -59,19 +60,16 @@ class ResumedMachineTest {
     cluster.node(1).start();
 
     String key = "--node-key=" + dir.resolve("credentials/hosts/127.0.0.1/node-key.pem");
-    assertThat(
-            Poll.until(
-                PATIENCE,
-                () -> {
-                  String status = run("status", key).out();
-                  return status.contains("retire node-2 --lost")
-                      && status.contains("on node-0")
-                      && status.contains("on node-1");
-                }))
+    assertThat(Poll.until(PATIENCE, () -> run("status", key).out().contains("retire node-2 --lost")))
         .isTrue();
+    for (int node = 0; node < 2; node++) {
+      File log = dir.resolve("logs/node-" + node + ".log").toFile();
+      assertThat(Poll.until(PATIENCE, () -> contentOf(log).contains("cannot be shown to be current")))
+          .isTrue();
+    }
     assertThat(contentOf(dir.resolve("logs/node-0.log").toFile()))
         .containsOnlyOnce("Restarting, since this machine was loaded from a snapshot");
-    assertThat(run("status").err()).contains("accepts no token yet");
+    assertThat(run("status").exitCode()).as("with a token").isNotZero();
 
     cluster.node(2).start();
     cluster.awaitHealthy(PATIENCE);

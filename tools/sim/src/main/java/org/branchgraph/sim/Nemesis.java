@@ -7,11 +7,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.branchgraph.api.ClusterGrpc;
-import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.MoveRequest;
 import org.branchgraph.api.RetireRequest;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.api.SplitRequest;
+import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.store.Room;
@@ -252,16 +252,23 @@ public final class Nemesis {
     }
   }
 
-  /** No machine has gone back, so whatever the command quarantines is whole. */
   private void declareLostAndAccept(SimNode node) {
-    world.expectQuarantines();
-    if (ClientError.codeOf(() -> cluster.declareLost(node)) != ErrorCode.INVALID_ARGUMENT) {
-      world.start(
-          () -> {
-            while (ClientError.codeOf(cluster::acceptAllBranches) != null) {
-              world.sleep(OPERATOR_MILLIS);
-            }
-          });
+    if (!world.expectsQuarantines()) {
+      world.expectQuarantines();
+      world.start(this::keepAccepting);
+    }
+    ClientError.codeOf(() -> cluster.declareLost(node));
+  }
+
+  /** Nothing was lost. A deleted branch can be accepted only once it has been undeleted. */
+  private void keepAccepting() {
+    while (true) {
+      world.sleep(OPERATOR_MILLIS);
+      if (cluster.nodes().stream()
+          .filter(SimNode::isReady)
+          .anyMatch(node -> !Quarantine.branches(node.gateway().catalog().view()).isEmpty())) {
+        ClientError.codeOf(cluster::acceptAllBranches);
+      }
     }
   }
 
