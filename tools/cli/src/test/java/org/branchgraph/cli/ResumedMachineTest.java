@@ -60,11 +60,13 @@ class ResumedMachineTest {
     cluster.node(1).start();
 
     String key = "--node-key=" + dir.resolve("credentials/hosts/127.0.0.1/node-key.pem");
-    assertThat(Poll.until(PATIENCE, () -> run("status", key).out().contains("retire node-2 --lost")))
+    assertThat(
+            Poll.until(PATIENCE, () -> run("status", key).out().contains("retire node-2 --lost")))
         .isTrue();
     for (int node = 0; node < 2; node++) {
       File log = dir.resolve("logs/node-" + node + ".log").toFile();
-      assertThat(Poll.until(PATIENCE, () -> contentOf(log).contains("cannot be shown to be current")))
+      assertThat(
+              Poll.until(PATIENCE, () -> contentOf(log).contains("cannot be shown to be current")))
           .isTrue();
     }
     assertThat(contentOf(dir.resolve("logs/node-0.log").toFile()))

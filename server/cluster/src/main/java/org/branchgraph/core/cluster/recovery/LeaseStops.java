@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -110,7 +111,7 @@ public final class LeaseStops {
   void requireUnchanged(Catalog.Update update, CatalogView view, Collection<String> nodes) {
     for (String node : areInForce() ? nodes : List.<String>of()) {
       if (!(view.get(TABLE, node) instanceof LeaseStop stop
-          && stop.equals(update.get(TABLE, node)))) {
+          && Objects.equals(stop, update.get(TABLE, node)))) {
         throw UNAVAILABLE.because(node + " has reached the catalog meanwhile; try again");
       }
     }

@@ -100,7 +100,7 @@ public final class TornCommits {
         .addAllAwaitedLayers(
             layers.stream().filter(layer -> hasShardAmong(silent, view, layer)).toList());
     boolean whole = next.getAwaitedLayersCount() == 0 && last.getAwaitedCount() == 0;
-    if (whole || (allowsPartial(view) && !next.build().equals(earlier))) {
+    if (whole || (allowsPartial(view) && !Objects.equals(next.build(), earlier))) {
       catalog.change(
           router.lane().deadline(UPDATE_MILLIS),
           update -> {
