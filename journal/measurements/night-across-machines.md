@@ -135,3 +135,8 @@ While the cluster was being founded, 995 nodes ran the scratch cluster, and 438 
 ## Thin nodes from a cold start
 
 The whole test gives each node three fifths of the night's load, and no ramp. How long do cold nodes take to recover from that, and what do they cost then? The tenth above had faults before it could tell. 96 such nodes need 60 cores of their own.
+
+## A tenth of the whole test
+
+What gives way when full-size content, the full rate from the first second, the faults of whole machines and the sync through crashes come together? No run has had them all.
+One machine cannot give 100 nodes the cores for 20,520 commits a second, drop a host's unsynced writes, or slow one host's disk. The run also rehearses every step for 1,000 nodes.
