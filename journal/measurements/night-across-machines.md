@@ -140,3 +140,4 @@ The whole test gives each node three fifths of the night's load, and no ramp. Ho
 
 What gives way when full-size content, the full rate from the first second, the faults of whole machines and the sync through crashes come together? No run has had them all.
 One machine cannot give 100 nodes the cores for 20,520 commits a second, drop a host's unsynced writes, or slow one host's disk. The run also rehearses every step for 1,000 nodes.
+[The tenth](whole-test-tenth.md) has the answer.
