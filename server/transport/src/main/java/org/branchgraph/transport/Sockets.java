@@ -55,11 +55,12 @@ public final class Sockets {
   private Sockets() {}
 
   /** Several on one address. The sockets that they accept inherit their options. */
-  static List<Socket> listening(InetSocketAddress address) throws IOException {
+  static List<Socket> listening(InetSocketAddress address, int silenceMillisMax)
+      throws IOException {
     List<Socket> listeners = new ArrayList<>();
     try {
       while (listeners.size() < LISTENERS) {
-        listeners.add(listener(address, listeners.isEmpty()));
+        listeners.add(listener(address, listeners.isEmpty(), silenceMillisMax));
       }
       keepDialsAmongOurs(listeners.getFirst());
       return listeners;
@@ -92,8 +93,10 @@ public final class Sockets {
     return code | (long) operand << Integer.SIZE;
   }
 
-  private static Socket listener(InetSocketAddress address, boolean first) throws IOException {
+  private static Socket listener(InetSocketAddress address, boolean first, int silenceMillisMax)
+      throws IOException {
     return open(
+        silenceMillisMax,
         socket -> {
           socket.setReuseAddress(true);
           // The first shares the port only once it has it, so that a second node is still refused.
@@ -109,8 +112,10 @@ public final class Sockets {
    * From the node's own address, so that a firewall can tell the nodes of one host apart. While it
    * is idle, the peer's kernel is probed every second, until {@link #probeSeldom}.
    */
-  static Socket connecting(InetSocketAddress self, InetSocketAddress remote) throws IOException {
+  static Socket connecting(InetSocketAddress self, InetSocketAddress remote, int silenceMillisMax)
+      throws IOException {
     return open(
+        silenceMillisMax,
         socket -> {
           socket.setIntOpt(IPPROTO_TCP, TCP_KEEPIDLE, 1);
           socket.setIntOpt(IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
@@ -138,7 +143,7 @@ public final class Sockets {
     return address;
   }
 
-  private static Socket open(Setup setup) throws IOException {
+  private static Socket open(int silenceMillisMax, Setup setup) throws IOException {
     Socket socket;
     try {
       socket = LinuxSocket.newSocketStream();
@@ -150,7 +155,7 @@ public final class Sockets {
       socket.setKeepAlive(true);
       probeSeldom(socket);
       socket.setIntOpt(IPPROTO_TCP, TCP_KEEPINTVL, 1);
-      socket.setIntOpt(IPPROTO_TCP, TCP_USER_TIMEOUT, SILENCE_MILLIS_MAX);
+      socket.setIntOpt(IPPROTO_TCP, TCP_USER_TIMEOUT, silenceMillisMax);
       setup.apply(socket);
       return socket;
     } catch (IOException e) {

@@ -46,6 +46,7 @@ public final class Transport implements AutoCloseable {
   private final Certificates certificates;
   private final HeapBudget budget;
   private final long queuedBytesMax;
+  private final int silenceMillisMax;
   private final IoEventLoop handshakes =
       new SingleThreadIoEventLoop(
           null, new DefaultThreadFactory("handshake", true), EpollIoHandler.newFactory());
@@ -67,7 +68,7 @@ public final class Transport implements AutoCloseable {
    */
   public Transport(String self, Certificates certificates, List<EventLoop> loops, HeapBudget budget)
       throws IOException {
-    this(self, certificates, loops, budget, Descriptors.FOR_LOBBY);
+    this(self, certificates, loops, budget, Descriptors.FOR_LOBBY, Sockets.SILENCE_MILLIS_MAX);
   }
 
   /** Open at once, for a process that has no cluster and no other use for a budget. */
@@ -82,11 +83,13 @@ public final class Transport implements AutoCloseable {
       Certificates certificates,
       List<EventLoop> loops,
       HeapBudget budget,
-      int handshakesMax)
+      int handshakesMax,
+      int silenceMillisMax)
       throws IOException {
     this.self = self;
     this.certificates = certificates;
     this.budget = budget;
+    this.silenceMillisMax = silenceMillisMax;
     address = resolve(self);
     for (Traffic traffic : Traffic.values()) {
       networks.put(traffic, new PeerNetwork(this, traffic, loops));
@@ -95,7 +98,7 @@ public final class Transport implements AutoCloseable {
     queuedBytesMax = Math.min(QUEUED_BYTES_MAX, budget.heapBytes() / 8 / dataLanes);
     List<Socket> listeners;
     try {
-      listeners = Sockets.listening(address);
+      listeners = Sockets.listening(address, silenceMillisMax);
     } catch (IOException e) {
       close();
       throw new IOException("cannot listen for peers on " + self + ": " + e.getMessage(), e);
@@ -204,7 +207,7 @@ public final class Transport implements AutoCloseable {
     if (remote == null) {
       throw new UnknownHostException();
     }
-    Socket socket = Sockets.connecting(address, remote);
+    Socket socket = Sockets.connecting(address, remote, silenceMillisMax);
     return new TlsSocket(socket, certificates.newClientEngine(), remote.toString(), dial);
   }
 

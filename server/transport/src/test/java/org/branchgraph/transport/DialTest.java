@@ -70,7 +70,10 @@ class DialTest {
             tries.countDown();
             var remote = (InetSocketAddress) full.getLocalSocketAddress();
             return new TlsSocket(
-                Sockets.connecting(self, remote), certificates.newClientEngine(), PEER, dial);
+                Sockets.connecting(self, remote, Sockets.SILENCE_MILLIS_MAX),
+                certificates.newClientEngine(),
+                PEER,
+                dial);
           });
       tries.await();
       assertThat(reachedAtEach).containsExactly(true, true);

@@ -1,6 +1,5 @@
 package org.branchgraph.transport;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Iterables;
@@ -37,10 +36,15 @@ final class Peer implements Identity, Network.Listener {
   final CountDownLatch metRetiredKey = new CountDownLatch(1);
 
   Peer(String address, Path certificates, int lanes, int handshakesMax) throws IOException {
+    this(address, certificates, lanes, handshakesMax, Sockets.SILENCE_MILLIS_MAX);
+  }
+
+  Peer(String address, Path certificates, int lanes, int handshakesMax, int silenceMillisMax)
+      throws IOException {
     group = new MultiThreadIoEventLoopGroup(lanes, EpollIoHandler.newFactory());
     loops = Stream.generate(group::next).limit(lanes).toList();
     keys = Certificates.load(certificates);
-    transport = new Transport(address, keys, loops, budget, handshakesMax);
+    transport = new Transport(address, keys, loops, budget, handshakesMax, silenceMillisMax);
     transport.network().listen(this);
   }
 
@@ -88,19 +92,6 @@ final class Peer implements Identity, Network.Listener {
 
   void send(String node, byte... frame) {
     transport.network().send(node, frame);
-  }
-
-  static final class ConnectionLost extends Exception {
-    private static final long serialVersionUID = 1;
-  }
-
-  byte[] nextFrameFrom(Peer sender) throws InterruptedException, ConnectionLost {
-    while (sender.losses.isEmpty()) {
-      if (frames.poll(50, MILLISECONDS) instanceof byte[] frame) {
-        return frame;
-      }
-    }
-    throw new ConnectionLost();
   }
 
   @Override

@@ -28,6 +28,8 @@ import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.testing.FairTime;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -41,9 +43,14 @@ class TransportTest {
   @TempDir Path folder;
   private final List<Peer> peers = new ArrayList<>();
 
+  private @Nullable FairTime clock;
+
   @AfterEach
   void close() {
     peers.forEach(Peer::close);
+    if (clock != null) {
+      clock.close();
+    }
   }
 
   @Test
@@ -65,10 +72,8 @@ class TransportTest {
 
   @Test
   void framesOfAnySizeArriveInOrderAndAreAnswered() throws Exception {
-    playUnstarved(TransportTest::sendFramesOfAnySize);
-  }
-
-  private static void sendFramesOfAnySize(Peer a, Peer b) throws Exception {
+    Peer a = startPatient();
+    Peer b = startPatient();
     Random random = new Random(1);
     List<byte[]> sent = new ArrayList<>();
     for (int i = 0; i < 3000; i++) {
@@ -78,7 +83,7 @@ class TransportTest {
       a.send(b.address(), frame);
     }
     for (byte[] frame : sent) {
-      assertThat(Arrays.equals(b.nextFrameFrom(a), frame)).isTrue();
+      assertThat(Arrays.equals(nextFrame(b), frame)).isTrue();
     }
     b.send(b.lastSender, (byte) 7);
     assertThat(a.frames.take()).containsExactly(7);
@@ -111,10 +116,8 @@ class TransportTest {
 
   @Test
   void eachLanesFramesKeepTheirOrderThoughTheSocketFills() throws Exception {
-    playUnstarved(TransportTest::fillSockets);
-  }
-
-  private static void fillSockets(Peer a, Peer b) throws Exception {
+    Peer a = startPatient();
+    Peer b = startPatient();
     b.transport.network(Traffic.LOG).listen(b);
     Network log = a.transport.network(Traffic.LOG);
     log.send(b.address(), new byte[0]);
@@ -148,7 +151,7 @@ class TransportTest {
       sent.countDown();
       int[] next = new int[senders];
       for (int i = 0; i < senders * each; i++) {
-        ByteBuffer frame = ByteBuffer.wrap(b.nextFrameFrom(a));
+        ByteBuffer frame = ByteBuffer.wrap(nextFrame(b));
         int expected = next[frame.getInt()]++;
         assertThat(frame.getInt()).isEqualTo(expected);
         assertThat(frame.remaining()).isEqualTo(32 * expected);
@@ -550,28 +553,25 @@ class TransportTest {
     return peers.getLast();
   }
 
-  private interface Transfer {
-    void play(Peer sender, Peer receiver) throws Exception;
+  /**
+   * The kernel ends a silent connection by the wall clock, so also when a busy machine holds up the
+   * receiver. This peer's connections outlast that, and {@link #nextFrame} applies the nodes' limit.
+   */
+  private Peer startPatient() throws IOException {
+    peers.add(new Peer(freeAddress("127.0.0.1"), issue("one"), LANES, HANDSHAKES_MAX, 60_000));
+    peers.getLast().open();
+    return peers.getLast();
   }
 
-  /**
-   * A receiver that reads nothing for 2 s loses its connection, as a frozen node should. If it was
-   * kept off the processor for that, the transfer has shown nothing, and begins again.
-   */
-  private void playUnstarved(Transfer transfer) throws Exception {
-    while (true) {
-      Peer sender = start("one", freeAddress("127.0.0.1"));
-      Peer receiver = start("one", freeAddress("127.0.0.1"));
-      Starvation starvation = new Starvation(receiver.loops);
-      try {
-        transfer.play(sender, receiver);
-        return;
-      } catch (Peer.ConnectionLost lost) {
-        assertThat(starvation.longest())
-            .as("the receiver's longest time off the processor, which alone excuses a loss")
-            .isGreaterThan(Duration.ofMillis(Sockets.SILENCE_MILLIS_MAX * 3 / 4));
-      }
-    }
+  /** The kernel asks only for some bytes in this time, and this for a whole frame. */
+  private byte[] nextFrame(Peer receiver) throws InterruptedException {
+    clock = clock == null ? new FairTime() : clock;
+    Duration before = clock.elapsed();
+    byte[] frame = receiver.frames.take();
+    assertThat(clock.elapsed().minus(before))
+        .as("the wait for a frame of %s bytes", frame.length)
+        .isLessThan(Duration.ofMillis(Sockets.SILENCE_MILLIS_MAX));
+    return frame;
   }
 
   private static String freeAddress(String host) throws IOException {

@@ -14,6 +14,7 @@ import java.util.List;
 import org.branchgraph.client.Config;
 import org.branchgraph.local.Poll;
 import org.branchgraph.local.Ports;
+import org.branchgraph.testing.FairTime;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
