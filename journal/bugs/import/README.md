@@ -26,6 +26,7 @@
 | [export-behind-a-link](export-behind-a-link.md) | An incomplete export behind a symbolic link was imported |
 | [export-keeps-earlier-parts](export-keeps-earlier-parts.md) | An export in fewer parts kept an earlier export's rows |
 | [file-rewritten-with-its-time](file-rewritten-with-its-time.md) | A part missed a change that left the size and time of its file |
+| [files-differ-from-their-list](files-differ-from-their-list.md) | A table with leftover or missing parts was imported as whole |
 | [first-row-misjudged](first-row-misjudged.md) | A table's first row was dropped as a format row, or loaded although it held units |
 | [folder-parts-skipped](folder-parts-skipped.md) | Parts of a folder were skipped silently |
 | [gap-in-a-csv-list](gap-in-a-csv-list.md) | A gap in a list of numbers shifted the series |
@@ -65,6 +66,7 @@
 | [one-line-json-merges-rows](one-line-json-merges-rows.md) | Two rows for one id were mixed if they stood on one line |
 | [one-quoted-cell-makes-gaps](one-quoted-cell-makes-gaps.md) | One quoted cell makes a correction drop the words `None` and `NA` |
 | [one-typed-row-hides-the-untyped](one-typed-row-hides-the-untyped.md) | One row of a typed entity made the codes of untyped ones numbers |
+| [own-folder-taken-for-a-log](own-folder-taken-for-a-log.md) | A user's `metadata` or `snapshot` folder got `data` refused as a table format |
 | [parquet-empty-row-group](parquet-empty-row-group.md) | Parquet with a list column was refused if a row group was empty |
 | [partial-river-file-removes-channels](partial-river-file-removes-channels.md) | `--update` and `--add` removed the other channels of a reach |
 | [parts-assume-a-new-root](parts-assume-a-new-root.md) | An import in parts took `root` to be as in a new cluster |
@@ -107,6 +109,7 @@
 | [undo-leaves-the-first-run](undo-leaves-the-first-run.md) | Undoing a resumed import left what its first run wrote |
 | [undo-takes-other-commits](undo-takes-other-commits.md) | Undoing an import undid other users' commits |
 | [unmatched-name-is-silent](unmatched-name-is-silent.md) | A line for `--remove-links` that matched no link was passed over in silence |
+| [values-of-real-writers](values-of-real-writers.md) | More values of fastparquet, DuckDB, Polars and pandas loaded as others |
 | [whole-double-replaces-a-code](whole-double-replaces-a-code.md) | A column of codes with a gap turns the stored codes into doubles |
 | [wide-csv-refused](wide-csv-refused.md) | A CSV of over 16,384 columns was refused with a false cause |
 | [wide-parquet-rows-fill-the-heap](wide-parquet-rows-fill-the-heap.md) | A Parquet table with a geometry for each reach ran `import` out of memory |

@@ -87,7 +87,7 @@ record InputFile(
                   options.encoding,
                   same == null || same.kind == kind ? kind : Kind.BOTH,
                   isPart,
-                  isPart || startsWith(part, PARQUET) ? Partition.cells(part) : Map.of(),
+                  isPart || isParquet(part) ? Partition.cells(part) : Map.of(),
                   options,
                   new Nulls(options.nulls),
                   unseenColumns));
@@ -112,7 +112,7 @@ record InputFile(
   private static List<InputFile> withUtf8Apart(List<InputFile> files) throws IOException {
     boolean anyDelimited = false;
     for (InputFile file : files) {
-      anyDelimited |= !startsWith(file.path, PARQUET) && !file.isJson();
+      anyDelimited |= !isParquet(file.path) && !file.isJson();
     }
     List<InputFile> read = new ArrayList<>();
     for (InputFile file : files) {
@@ -148,7 +148,7 @@ record InputFile(
 
   /** Looks the file over. */
   Table open() throws IOException {
-    if (startsWith(path, PARQUET)) {
+    if (isParquet(path)) {
       return new ParquetFile(this);
     } else if (startsWith(path, "PK\3\4")) {
       throw new BadFileException(path, "it is a zip archive or a workbook; save it as CSV");
@@ -222,6 +222,10 @@ record InputFile(
       var chars = new char[length];
       return new String(chars, 0, Math.max(0, reader.read(chars)));
     }
+  }
+
+  static boolean isParquet(Path path) throws IOException {
+    return !Files.isDirectory(path) && startsWith(path, PARQUET);
   }
 
   private static boolean startsWith(Path path, String magic) throws IOException {

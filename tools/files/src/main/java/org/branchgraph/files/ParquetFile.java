@@ -22,6 +22,7 @@ import dev.hardwood.schema.SchemaNode.GroupNode;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Path;
 import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -70,8 +71,7 @@ final class ParquetFile implements Table {
 
   @Override
   public void read(Consumer<Row> rows, Consumer<String> notes) throws IOException {
-    try (var parquet =
-        guarded(() -> ParquetFileReader.open(dev.hardwood.InputFile.of(file.path())))) {
+    try (var parquet = open(file.path())) {
       Header header = guarded(() -> header(parquet));
       header.notes().forEach(notes);
       columns = header.columns();
@@ -84,7 +84,7 @@ final class ParquetFile implements Table {
           }
         }
       }
-      long expected = groups(parquet).stream().mapToLong(RowGroup::numRows).sum();
+      long expected = rowsIn(parquet);
       if (count != expected) {
         throw file.error(count, "only so many of its %s rows could be read".formatted(expected));
       }
@@ -146,6 +146,20 @@ final class ParquetFile implements Table {
     }
   }
 
+  static long rowsIn(Path path) throws IOException {
+    try (var parquet = open(path)) {
+      return rowsIn(parquet);
+    }
+  }
+
+  private static long rowsIn(ParquetFileReader parquet) {
+    return groups(parquet).stream().mapToLong(RowGroup::numRows).sum();
+  }
+
+  private static ParquetFileReader open(Path path) {
+    return guarded(path, () -> ParquetFileReader.open(dev.hardwood.InputFile.of(path)));
+  }
+
   private static List<RowGroup> groups(ParquetFileReader parquet) {
     return parquet.getFileMetaData().rowGroups();
   }
@@ -164,15 +178,19 @@ final class ParquetFile implements Table {
     return values;
   }
 
-  /** The library has no exception of its own for a damaged file. */
   private <T> T guarded(Callable<T> reading) {
+    return guarded(file.path(), reading);
+  }
+
+  /** The library has no exception of its own for a damaged file. */
+  private static <T> T guarded(Path path, Callable<T> reading) {
     try {
       return reading.call();
     } catch (BadValue e) {
-      throw new BadFileException(file.path(), e.cause());
+      throw new BadFileException(path, e.cause());
     } catch (Exception e) {
       throw new BadFileException(
-          file.path(),
+          path,
           "cannot read it as Parquet (%s); write it again, uncompressed or with Snappy, gzip or Zstandard"
               .formatted(e.getMessage()));
     }
@@ -182,6 +200,13 @@ final class ParquetFile implements Table {
     Map<String, String> metadata = parquet.getFileMetaData().keyValueMetadata();
     GroupNode root = parquet.getFileSchema().getRootNode();
     writerTypes = new WriterTypes(parquet.getFileMetaData(), root);
+    for (String column : writerTypes.absentDurations) {
+      if (file.partition().containsKey(column) && !file.options().ignoredColumns.contains(column)) {
+        throw new BadValue(
+            "the folders' names give the duration %s as a count without a unit; write it as text or a plain number, or pass --ignore-column",
+            quote(column));
+      }
+    }
     List<String> titles = new Trees.Fields(struct(root, null), file).names;
     if (JsonValues.parse(metadata.getOrDefault("pandas", "{}")) instanceof Map<?, ?> pandas
         && pandas.get("index_columns") instanceof List<?> indexes

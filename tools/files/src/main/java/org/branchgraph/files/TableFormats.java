@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -19,7 +20,7 @@ import java.util.stream.Stream;
  * keeps a log of those that count. Such a folder is read only if its log shows that all do.
  */
 final class TableFormats {
-  /** An entry of a table's folder that shows its format, perhaps only by an entry inside it. */
+  /** An entry of a table's folder that shows its format, perhaps only by a file inside it. */
   private record Sign(String format, Pattern entry, Pattern inner) {
     Sign(String format, String entry, String inner) {
       this(format, Pattern.compile(entry), Pattern.compile(inner));
@@ -28,20 +29,21 @@ final class TableFormats {
     boolean isAt(Path path) throws IOException {
       return isNamed(path, entry)
           && (inner.pattern().isEmpty()
-              || entries(path).stream().anyMatch(each -> isNamed(each, inner)));
+              || entries(path).stream().anyMatch(each -> isNamed(each, inner) && !Files.isDirectory(each)));
     }
   }
 
   private static final List<Sign> UNREAD_FORMATS =
       List.of(
           new Sign("Hudi", "\\.hoodie|\\.hoodie_partition_metadata.*", ""),
-          new Sign("Iceberg", "metadata", ".*\\.metadata\\.json(\\.gz)?"),
+          new Sign("Iceberg", "metadata", "snap-.*\\.avro|(v\\d+|\\d{5}-.*)(\\.gz)?\\.metadata\\.json(\\.gz)?"),
           new Sign("Paimon", "snapshot", "snapshot-\\d+"),
           new Sign("Hive ACID", "(base|(delete_)?delta_\\d{7,})_0\\d{6}(_\\w+)?", ".*"),
           new Sign("DuckLake", "ducklake-.*-delete\\.parquet", ""));
 
   private static final String DELTA_LOG = "_delta_log";
   private static final String STREAM_LOG = "_spark_metadata";
+  private static final String SUMMARY = "_metadata";
 
   /** What may lie between a table's folder and its files. */
   private static final Pattern INNER_FOLDER = Pattern.compile("[^=]+=.*|data|bucket-\\d+");
@@ -53,8 +55,6 @@ final class TableFormats {
   private static final Pattern TABLE_FILE =
       Pattern.compile(
           ".*\\.(csv|tsv|jsonl|ndjson|parquet)(\\.gz|\\.crc)?|_SUCCESS|\\._SUCCESS\\.crc");
-  private static final Pattern LOGGED_FILE =
-      Pattern.compile("\"path\":\\s*\"(?:[^\"]*/)?([^\"/]*)\"");
   private static final Pattern MAPPED_COLUMNS =
       Pattern.compile("\"delta.columnMapping.mode\":\\s*\"(name|id)\"");
   private static final Pattern DATABRICKS_MARK = Pattern.compile("_(started|committed)_\\w+");
@@ -69,7 +69,7 @@ final class TableFormats {
       for (Path table : tablesAround(folder)) {
         if (Files.isReadable(table) && seen.add(table.toRealPath())) {
           for (Path entry : entries(table)) {
-            checkIfLog(entry, inside);
+            checkIfLog(entry, inside, Files.isSameFile(table, folder));
           }
         }
       }
@@ -97,26 +97,63 @@ final class TableFormats {
     return tables;
   }
 
-  private static void checkIfLog(Path entry, Iterable<Path> parts) throws IOException {
+  /**
+   * @param isWhole whether the parts are the whole table's, and not only a partition's
+   */
+  private static void checkIfLog(Path entry, Iterable<Path> parts, boolean isWhole) throws IOException {
     for (Sign sign : UNREAD_FORMATS) {
       if (sign.isAt(entry)) {
         throw mayHoldOldRows(entry, sign.format());
       }
     }
     if (entry.endsWith(DELTA_LOG) && Files.isDirectory(entry)) {
-      checkDeltaLog(entry, parts);
+      requireAsLogged(entry, "the Delta Lake table's log", addedByDelta(entry), parts, isWhole);
     } else if (entry.endsWith(STREAM_LOG) && Files.isDirectory(entry)) {
       Set<String> added = new HashSet<>();
       for (Path batch : Partition.visibleIn(entry)) {
         added.addAll(loggedFiles(Files.readString(batch)));
       }
-      refuseAny(parts, name -> !added.contains(name), "the log of Spark's stream does not add it");
+      requireAsLogged(entry, "the log of Spark's stream", added, parts, isWhole);
+    } else if (entry.endsWith(SUMMARY) && InputFile.isParquet(entry)) {
+      checkSummary(entry);
     } else if (isNamed(entry, DATABRICKS_MARK)) {
       checkDatabricksMark(entry, parts);
     }
   }
 
-  private static void checkDeltaLog(Path log, Iterable<Path> parts) throws IOException {
+  private static void requireAsLogged(
+      Path log, String title, Set<String> added, Iterable<Path> parts, boolean isWhole) {
+    refuseAny(parts, name -> !added.contains(name), title + " does not add it");
+    Set<String> missing = new TreeSet<>(added);
+    parts.forEach(part -> missing.remove(name(part)));
+    if (isWhole && !missing.isEmpty()) {
+      throw new BadFileException(
+          log,
+          "%s adds the file %s, which is missing; copy it here, or name the other files one by one"
+              .formatted(title, missing.iterator().next()));
+    }
+  }
+
+  /** Dask and fastparquet overwrite parts by number, and leave an earlier write's further ones. */
+  private static void checkSummary(Path summary) throws IOException {
+    long listed = ParquetFile.rowsIn(summary);
+    if (listed == 0) {
+      return;
+    }
+    long held = 0;
+    for (Path part : Partition.parts(summary.resolveSibling(""))) {
+      held += InputFile.isParquet(part) ? ParquetFile.rowsIn(part) : 0;
+    }
+    if (held != listed) {
+      throw new BadFileException(
+          summary,
+          ("it counts %s rows and the table's files hold %s, so some are missing or from another write;"
+                  + " write the table into an empty folder, or name its current files one by one")
+              .formatted(listed, held));
+    }
+  }
+
+  private static Set<String> addedByDelta(Path log) throws IOException {
     if (!Files.exists(log.resolve("0".repeat(20) + ".json"))) {
       throw mayHoldOldRows(log, "Delta Lake");
     }
@@ -132,7 +169,7 @@ final class TableFormats {
       }
       added.addAll(loggedFiles(actions));
     }
-    refuseAny(parts, name -> !added.contains(name), "the Delta Lake table's log does not add it");
+    return added;
   }
 
   /** A write puts its number into the names of its marks and of its files. */
@@ -166,12 +203,17 @@ final class TableFormats {
     return Partition.isNamedAsPart(part) || name(part).endsWith(".parquet");
   }
 
-  private static List<String> loggedFiles(String actions) {
-    return LOGGED_FILE
-        .matcher(actions)
-        .results()
-        .map(at -> Partition.unescape(at.group(1)))
-        .toList();
+  /** Both logs have a line of JSON for each file. Delta Lake's has the file's fields in "add". */
+  private static List<String> loggedFiles(String actions) throws IOException {
+    List<String> names = new ArrayList<>();
+    for (String line : actions.lines().filter(each -> each.startsWith("{")).toList()) {
+      if (JsonValues.parse(line) instanceof Map<?, ?> action
+          && (action.get("add") instanceof Map<?, ?> add ? add : action).get("path")
+              instanceof String path) {
+        names.add(Partition.unescape(path.substring(path.lastIndexOf('/') + 1)));
+      }
+    }
+    return names;
   }
 
   private static void refuseAny(Iterable<Path> parts, Predicate<String> isStale, String cause) {

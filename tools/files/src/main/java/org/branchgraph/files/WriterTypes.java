@@ -1,6 +1,7 @@
 package org.branchgraph.files;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.branchgraph.files.BadValue.quote;
 
 import dev.hardwood.metadata.FileMetaData;
@@ -15,8 +16,13 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.Period;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
+import java.time.temporal.Temporal;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -70,30 +76,45 @@ final class WriterTypes {
   private static final Pattern SPELLED_DECIMAL =
       Pattern.compile("-?(\\d+(\\.\\d+)?([eE][-+]?\\d+)?|NaN|Infinity)");
 
+  /** DuckDB stores an infinite date or time as the last one that the column can hold. */
+  private static final Map<Object, String> INFINITIES = infinities();
+
+  /** Those of the data frame that are in no column, as one is not by which it was partitioned. */
+  final List<String> absentDurations = new ArrayList<>();
+
   private final Map<String, List<PrimitiveNode>> leavesByColumn = new HashMap<>();
   private final Map<Integer, Meaning> meanings = new HashMap<>();
   private final BitSet durationsAsTimes = new BitSet();
   private final boolean isFromCockroach;
+  private final boolean isFromDuckDb;
   private final boolean hasJulianDates;
 
   WriterTypes(FileMetaData file, GroupNode root) throws IOException {
     root.children().forEach(column -> leavesByColumn.put(column.name(), leaves(column).toList()));
     Map<String, String> metadata = file.keyValueMetadata();
     isFromCockroach = String.valueOf(file.createdBy()).contains("cockroach");
+    isFromDuckDb = String.valueOf(file.createdBy()).startsWith("DuckDB");
     // Arrow writes its schema afresh, and passes the others on from the files that it has read.
     hasJulianDates =
         !metadata.containsKey(ARROW)
             && metadata.containsKey(SPARK)
             && (metadata.containsKey("org.apache.spark.legacyDateTime")
                 || metadata.getOrDefault("org.apache.spark.version", "2.").startsWith("2."));
+    List<Map<?, ?>> ofPandas =
+        objects(JsonValues.parse(metadata.getOrDefault("pandas", "{}")), "columns").toList();
+    ofPandas.stream()
+        .filter(column -> String.valueOf(column.get("numpy_type")).startsWith("timedelta"))
+        .map(WriterTypes::nameInPandas)
+        .filter(name -> !leavesByColumn.containsKey(name))
+        .forEach(absentDurations::add);
     if (metadata.get(ARROW) instanceof String schema) {
       addArrow(ByteBuffer.wrap(Base64.getDecoder().decode(schema)));
     } else if (metadata.get(SPARK) instanceof String schema) {
       addFields(JsonValues.parse(schema), WriterTypes::inSpark);
     } else if (metadata.get(AVRO) instanceof String schema) {
       addFields(JsonValues.parse(schema), WriterTypes::inAvro);
-    } else if (metadata.get("pandas") instanceof String schema) {
-      objects(JsonValues.parse(schema), "columns").forEach(this::addPandas);
+    } else {
+      ofPandas.forEach(this::addPandas);
     }
   }
 
@@ -112,10 +133,26 @@ final class WriterTypes {
             || (value instanceof Instant time && time.isBefore(FIRST_GREGORIAN_TIME)))) {
       return new BadValue(
           "Spark has stored a date by the Julian calendar; write it as text, or pass --ignore-column");
+    } else if (isFromDuckDb && value instanceof Temporal && INFINITIES.containsKey(value)) {
+      return requireNonNull(INFINITIES.get(value));
     }
     return meanings.isEmpty()
         ? value
         : meanings.getOrDefault(leaf.columnIndex(), PLAIN).apply(value);
+  }
+
+  private static Map<Object, String> infinities() {
+    Map<Object, String> texts = new HashMap<>();
+    for (long sign : List.of(1L, -1L)) {
+      String text = sign > 0 ? "infinity" : "-infinity";
+      texts.put(LocalDate.ofEpochDay(sign * Integer.MAX_VALUE), text);
+      for (ChronoUnit unit : List.of(ChronoUnit.MILLIS, ChronoUnit.MICROS, ChronoUnit.NANOS)) {
+        Instant last = Instant.EPOCH.plus(sign * Long.MAX_VALUE, unit);
+        texts.put(last, text);
+        texts.put(LocalDateTime.ofInstant(last, ZoneOffset.UTC), text);
+      }
+    }
+    return texts;
   }
 
   /** The bytes of a short text are also those of a valid number, so only the writer can tell. */
@@ -179,6 +216,12 @@ final class WriterTypes {
             field.type(type);
             yield duration(ARROW_UNITS.get(type.unit()));
           }
+          case Type.Int -> {
+            var type = new org.apache.arrow.flatbuf.Int();
+            field.type(type);
+            // Polars stores its wider integers as bare bytes.
+            yield type.bitWidth() <= Long.SIZE ? PLAIN : _ -> unknown("Int" + type.bitWidth());
+          }
           case Type.Date, Type.Time, Type.Timestamp, Type.Interval ->
               unknownIfInteger(Type.name(field.typeType()));
           default -> PLAIN;
@@ -223,18 +266,38 @@ final class WriterTypes {
     };
   }
 
-  /** Without Arrow's schema, the file is fastparquet's, which marks a duration as a time of day. */
+  /**
+   * Without Arrow's schema, the file is fastparquet's, which marks a duration as a time of day in
+   * microseconds. It converts no coarser unit to that, and records none for a category. Some of its
+   * releases also divide times in seconds by 1,000, where they should multiply.
+   */
   private void addPandas(Map<?, ?> column) {
-    Object name = column.containsKey("field_name") ? column.get("field_name") : column.get("name");
+    String name = nameInPandas(column);
     String type = String.valueOf(column.get("numpy_type"));
-    if (type.startsWith("timedelta")
-        && leavesByColumn.get(String.valueOf(name)) instanceof List<PrimitiveNode> leaves
+    boolean isCategory = "categorical".equals(column.get("pandas_type"));
+    if ((type.startsWith("timedelta") || isCategory)
+        && leavesByColumn.get(name) instanceof List<PrimitiveNode> leaves
         && leaves.getFirst().logicalType() instanceof LogicalType.TimeType time) {
       durationsAsTimes.set(leaves.getFirst().columnIndex());
-      add(name, Stream.of(duration(ChronoUnit.valueOf(time.unit().name()))));
+      add(
+          name,
+          Stream.of(
+              type.matches("timedelta64(\\[[nu]s])?")
+                  ? duration(ChronoUnit.valueOf(time.unit().name()))
+                  : unknownIfInteger(isCategory ? "category of timedelta64" : type)));
+    } else if (type.matches("datetime64\\[s\\b.*")) {
+      add(name, Stream.of(value -> isWholeSeconds(value) ? value : unknown(type)));
     } else if (type.matches("(timedelta|datetime|period).*")) {
       add(name, Stream.of(unknownIfInteger(type)));
     }
+  }
+
+  private static String nameInPandas(Map<?, ?> column) {
+    return String.valueOf(column.get(column.containsKey("field_name") ? "field_name" : "name"));
+  }
+
+  private static boolean isWholeSeconds(Object value) {
+    return value instanceof Temporal time && time.get(ChronoField.NANO_OF_SECOND) == 0;
   }
 
   private static Meaning duration(ChronoUnit unit) {

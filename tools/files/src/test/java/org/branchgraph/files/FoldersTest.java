@@ -260,6 +260,36 @@ class FoldersTest {
     assertThatThrownBy(() -> Staged.of(options)).hasMessageContainingAll("Delta Lake", "columns");
   }
 
+  @ParameterizedTest
+  @CsvSource({"metadata/rivers.metadata.json", "snapshot/snapshot-1/entities.jsonl"})
+  void aUsersOwnFolderBesideTheDataIsNoTablesLog(String other) throws IOException {
+    write("data/rivers.csv", "id\ng\n");
+    write(other, "{}");
+    options.entities = List.of(dir.resolve("data"));
+
+    assertThat(Staged.of(options).shown()).isEqualTo("g{}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          _delta_log/00000000000000000000.json | {"add":{"path":"%s","partitionValues":{"path":"x"}}}
+          _spark_metadata/0                    | {"path":"file:///t/%s","action":"add"}
+          """)
+  void aTableThatLacksAFileOfItsLogIsRefused(String log, String entry) throws IOException {
+    write("b=1/part-0.csv", "id\ng\n");
+    write(log, entry.formatted("b=1/part-0.csv") + "\n" + entry.formatted("b=2/part-1.csv"));
+    assertThatThrownBy(() -> Staged.of(options)).hasMessageContainingAll("part-1", "missing");
+    options.entities = List.of(dir.resolve("b=1"));
+    assertThat(Staged.of(options).entities()).containsOnlyKeys("g");
+    write("b=2/part-1.csv", "id\nh\n");
+    options.entities = List.of(dir);
+
+    assertThat(Staged.of(options).entities()).containsOnlyKeys("g", "h");
+  }
+
   private void write(String name, String text) throws IOException {
     Path path = dir.resolve(name);
     Files.createDirectories(path.getParent());

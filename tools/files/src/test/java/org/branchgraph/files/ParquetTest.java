@@ -149,6 +149,8 @@ class ParquetTest {
           fastparquet | odd      | period          | a{wait='PT30H', early='PT-1S', noon='12:00'}
           avro        | odd      | local-timestamp | a{count=7}
           arrow       | odd seen | lab.fixed_point | a{count=7, dry=true, note='x'}
+          by-fastparquet | millis seconds class since | timedelta64[ms] | a{wait='PT30H', day='2020-01-02T00:00'}
+          by-polars   | wide     | Int128          | a{wait='PT1H30M'}
           """)
   void aTypeThatOnlyItsWriterRecordsIsReadOrRefusedByName(
       String fixture, String unknown, String type, String rest) throws IOException {
@@ -160,6 +162,45 @@ class ParquetTest {
     }
     options.ignoredColumns = refused;
     assertThat(read(fixture).shown()).isEqualTo(rest);
+  }
+
+  @Test
+  void duckDbsInfiniteDatesAreNoDaysOfTheCalendar() throws IOException {
+    assertThat(read("by-duckdb").shown())
+        .isEqualTo("a{until='infinity', from='-infinity', day='9999-12-31'}");
+  }
+
+  @Test
+  void aDurationThatOnlyAFoldersNameHoldsIsRefused() throws IOException {
+    options.entities = List.of(copy("by-lead", "lead=5400000000/part-0.parquet"));
+    assertThatThrownBy(() -> Staged.of(options)).hasMessageContainingAll("'lead'", "unit");
+    options.ignoredColumns = List.of("lead");
+    assertThat(Staged.of(options).shown()).isEqualTo("a{}");
+  }
+
+  @Test
+  void aFolderWhoseSummaryCountsOtherRowsIsRefused() throws IOException {
+    options.entities = List.of(dir);
+    copy("summary", "_metadata");
+    copy("summed-0", "b=1/part.0.parquet");
+    assertThatThrownBy(() -> Staged.of(options)).hasMessageContainingAll("2 rows", "hold 1");
+    copy("summed-1", "b=2/part.0.parquet");
+    assertThat(Staged.of(options).entities()).containsOnlyKeys("a", "b");
+    options.entities = List.of(dir.resolve("b=2"));
+    assertThat(Staged.of(options).entities()).containsOnlyKeys("b");
+
+    copy("summed-0", "b=2/part.1.parquet");
+    assertThatThrownBy(() -> Staged.of(options)).hasMessageContainingAll("2 rows", "hold 3");
+  }
+
+  @Test
+  void aSummaryOfNoFilesSaysNothing() throws IOException {
+    options.entities = List.of(dir);
+    copy("summed-0", "part.0.parquet");
+    copy("summary-of-none", "_metadata");
+    assertThat(Staged.of(options).shown()).isEqualTo("a{}");
+    Files.writeString(dir.resolve("_metadata"), "surveyed in 2030");
+    assertThat(Staged.of(options).shown()).isEqualTo("a{}");
   }
 
   @Test
