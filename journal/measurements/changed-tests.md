@@ -542,7 +542,7 @@ Three of these have been answered. The drill compares the restored data again, b
 
 ## Limits that were marked as bugs, and three tests made strict again
 
-A model other than their author has yet to check these.
+The second reading follows the table.
 
 | Test | Change |
 | --- | --- |
@@ -556,6 +556,19 @@ A model other than their author has yet to check these.
 | `HeapAlarmTest`, `HeapBudgetTest`, `HeapGuardTest` | [Work that is stopped](../bugs/overload/heap-guard-blames-the-harmless.md) expects `Unavailable`. The culprit's final error comes from `verdictOn` |
 | `DamageTest` | Its errors name real files, since [the file is tried](../bugs/disks/damage-told-by-its-text.md) |
 | `test_tls_and_the_loss_of_a_node` | Its drivers [no longer forget their tables](../bugs/clients/tls-error-spreads.md) by the wall clock. Two new assertions cover drivers that have |
+
+A model that had not written these read them.
+
+| Test | Verdict |
+| --- | --- |
+| `TransportTest`: large frames, full sockets | Not sound, and replaced. It was an automatic rerun, and its measure took any time off the processor for starvation, also a receiver's own wait for a lock. Now each transfer is played once. The kernel allows 60 s, and each whole frame must arrive within 2 s of `FairTime`; the one of 100 MiB took 0.28 s at a load of 140. The kernel's own limit of 2 s is still tested by the receiver that stops reading. Nobody else has read this |
+| `ExtremeShapesTest` | Its queries were timed again, but its commits, forks and one set-up query kept two minutes. They now have 15 s too |
+| `ArchiveIT` | Stricter, since the 10 s include the start of the JVM. On a busy machine `FairTime` runs slowly, so it can miss a stall there |
+| `FatalCallTest`, the JavaScript driver, `LateFaultsTest`, `RoutingTest` | Each now pins the stated limit exactly. The first two are stricter |
+| The deleted test of a full accept queue | Sound. It never passed, so it guarded nothing |
+| `HeapAlarmTest`, `HeapBudgetTest`, `HeapGuardTest` | As strict. A real JVM must still give its culprit the final error |
+| `DamageTest` | As strict for damage. A lack of rights or descriptors is only named in the error's text, and not brought about, so the tries that would meet one are untested |
+| `test_tls_and_the_loss_of_a_node` | Stricter, and the wall clock no longer decides it |
 ## With stamps on demand
 
 None of these has had a second reader yet.
@@ -598,7 +611,7 @@ It also made these changes, which nobody else has read yet.
 
 | Test | Change | Second reader |
 | --- | --- | --- |
-| `SeveralTablesTest` | It demanded that a named table is never refused, which is what let [a renamed one](../bugs/import/correction-under-a-second-name.md) fork a river. It now allows that one question, only where its model finds no link of the table at the rows' reaches and a row that repeats a stored link. The check of the links is unchanged, and the answer excuses none | None yet |
+| `SeveralTablesTest` | It demanded that a named table is never refused, which is what let [a renamed one](../bugs/import/correction-under-a-second-name.md) fork a river. It now allows that one question, only where its model finds no link of the table at the rows' reaches and a row that repeats a stored link. The check of the links is unchanged, and the answer excuses none | As strict as the new rule allows. The model decides from the graph before the import, and the message must be that question |
 ## The memory that publishing draws
 
 `JobMemoryTest.publishingWaitsForMemory` was expected to fail, and went on failing after the fix. It created its entity with all props, which makes one record, so no chunk's bound cut the entity and publishing read nothing. The props are now set in a second commit. The assertion is the same. It has had no second reader yet.

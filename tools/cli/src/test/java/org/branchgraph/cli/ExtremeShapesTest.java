@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
  */
 class ExtremeShapesTest {
   /** In {@link FairTime}. The client's timeout only ends a test that hangs. */
-  private static final Duration QUERY_TIME = Duration.ofSeconds(15);
+  private static final Duration CALL_TIME = Duration.ofSeconds(15);
 
   @AutoClose
   private final LocalCluster cluster =
@@ -69,7 +69,7 @@ class ExtremeShapesTest {
     for (int i = 0; i < 200; i++) {
       Transaction tx = main.transaction(WEAK);
       tx.create("basin/" + i, "Basin", Map.of("outline", zeros(530_000 + i)));
-      tx.commit();
+      FairTime.within(CALL_TIME, tx::commit);
     }
 
     assertRefusedByTheBudget("MATCH (b:Basin) RETURN count(DISTINCT b.outline)");
@@ -79,9 +79,7 @@ class ExtremeShapesTest {
   @Test
   void aLongPathPicksOneOfManyParallelLinks() {
     int reaches = 1000;
-    main.query(
-        "UNWIND range(0, $n) AS i CREATE (:Reach {`~id`: 'r/' + toString(i)})",
-        Map.of("n", reaches));
+    rows("UNWIND range(0, " + reaches + ") AS i CREATE (:Reach {`~id`: 'r/' + toString(i)})");
     for (int first = 0; first < reaches; first += 10) {
       Transaction tx = main.transaction(WEAK);
       for (int i = first; i < first + 10; i++) {
@@ -90,7 +88,7 @@ class ExtremeShapesTest {
               "r/" + i, "FLOW", "r/" + (i + 1), Map.of("member", member, "series", zeros(10_000)));
         }
       }
-      tx.commit();
+      FairTime.within(CALL_TIME, tx::commit);
     }
 
     assertThat(rows("MATCH ({`~id`: 'r/0'})-[:FLOW*..2000 {member: 3}]->() RETURN count(*)"))
@@ -99,19 +97,20 @@ class ExtremeShapesTest {
 
   @Test
   void aQueryOfManyBranchesDoesNotCrowdItselfOut() {
-    main.forkMany(IntStream.range(10, 26).mapToObj(i -> "s/" + i).toList());
+    List<String> names = IntStream.range(10, 26).mapToObj(i -> "s/" + i).toList();
+    FairTime.within(CALL_TIME, () -> main.forkMany(names));
     // Each result has several pages, and holds half of what a request may until it has been read.
     Query query =
         Query.of(
             "WITH size([i IN range(1, 2000000) | i]) AS n UNWIND range(1, 40000) AS i RETURN i");
 
     Iterator<List<Object>> lastRows =
-        FairTime.within(QUERY_TIME, () -> db.query(List.of("s/*"), query))
+        FairTime.within(CALL_TIME, () -> db.query(List.of("s/*"), query))
             .rows()
             .filter(row -> row.contains(40_000L))
             .iterator();
     for (int i = 10; i < 26; i++) {
-      assertThat(FairTime.within(QUERY_TIME, lastRows::next)).startsWith("s/" + i);
+      assertThat(FairTime.within(CALL_TIME, lastRows::next)).startsWith("s/" + i);
     }
     assertThat(lastRows).isExhausted();
   }
@@ -123,7 +122,7 @@ class ExtremeShapesTest {
   }
 
   private List<List<Object>> rows(String query) {
-    return FairTime.within(QUERY_TIME, () -> main.query(query, Map.of()).rows().toList());
+    return FairTime.within(CALL_TIME, () -> main.query(query, Map.of()).rows().toList());
   }
 
   private static ByteString zeros(int size) {
