@@ -555,7 +555,8 @@ class TransportTest {
 
   /**
    * The kernel ends a silent connection by the wall clock, so also when a busy machine holds up the
-   * receiver. This peer's connections outlast that, and {@link #nextFrame} applies the nodes' limit.
+   * receiver. This peer's connections outlast that, and {@link #nextFrame} applies the nodes'
+   * limit.
    */
   private Peer startPatient() throws IOException {
     peers.add(new Peer(freeAddress("127.0.0.1"), issue("one"), LANES, HANDSHAKES_MAX, 60_000));

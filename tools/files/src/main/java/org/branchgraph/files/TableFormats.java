@@ -29,14 +29,18 @@ final class TableFormats {
     boolean isAt(Path path) throws IOException {
       return isNamed(path, entry)
           && (inner.pattern().isEmpty()
-              || entries(path).stream().anyMatch(each -> isNamed(each, inner) && !Files.isDirectory(each)));
+              || entries(path).stream()
+                  .anyMatch(each -> isNamed(each, inner) && !Files.isDirectory(each)));
     }
   }
 
   private static final List<Sign> UNREAD_FORMATS =
       List.of(
           new Sign("Hudi", "\\.hoodie|\\.hoodie_partition_metadata.*", ""),
-          new Sign("Iceberg", "metadata", "snap-.*\\.avro|(v\\d+|\\d{5}-.*)(\\.gz)?\\.metadata\\.json(\\.gz)?"),
+          new Sign(
+              "Iceberg",
+              "metadata",
+              "snap-.*\\.avro|(v\\d+|\\d{5}-.*)(\\.gz)?\\.metadata\\.json(\\.gz)?"),
           new Sign("Paimon", "snapshot", "snapshot-\\d+"),
           new Sign("Hive ACID", "(base|(delete_)?delta_\\d{7,})_0\\d{6}(_\\w+)?", ".*"),
           new Sign("DuckLake", "ducklake-.*-delete\\.parquet", ""));
@@ -100,7 +104,8 @@ final class TableFormats {
   /**
    * @param isWhole whether the parts are the whole table's, and not only a partition's
    */
-  private static void checkIfLog(Path entry, Iterable<Path> parts, boolean isWhole) throws IOException {
+  private static void checkIfLog(Path entry, Iterable<Path> parts, boolean isWhole)
+      throws IOException {
     for (Sign sign : UNREAD_FORMATS) {
       if (sign.isAt(entry)) {
         throw mayHoldOldRows(entry, sign.format());

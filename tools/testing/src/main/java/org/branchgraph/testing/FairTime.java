@@ -31,9 +31,9 @@ public final class FairTime implements AutoCloseable {
     }
   }
 
+  @SuppressWarnings("deprecation") // Java 17 has no threadId.
   public Duration elapsed() {
-    return Duration.ofNanos(
-        ManagementFactory.getThreadMXBean().getThreadCpuTime(spinner.getId()));
+    return Duration.ofNanos(ManagementFactory.getThreadMXBean().getThreadCpuTime(spinner.getId()));
   }
 
   @Override
