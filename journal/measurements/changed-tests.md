@@ -607,6 +607,15 @@ It also made these changes, which nobody else has read yet.
 | `ExtremeShapesTest.aQueryOfManyBranchesDoesNotCrowdItselfOut` | Each branch's query has 15 s. A first try gave that time to all 16 together, which no call's timeout had ever demanded, and they took 17.5 s |
 | `CarrierTest.aNewMirrorIsSpread…` | Each copyset must hold several shards, and one shard may lie between two | Stricter in the first, looser in the second. In seed 2 the balancer began to move a shard while the spreading was half done, which nothing forbids |
 
+A second model has since read the four of these that were loosened or restaged, the last row of `RoundTripTest` below among them.
+
+| Test | Verdict | Why |
+| --- | --- | --- |
+| `RoundTripTest`, a branch that was restored alone | Too wide, now narrower | The reason covers a doubt about a deletion. The excuse also covered a refusal for a missing base, and held for any deleted mirror. It now needs a restore's mirror, and allows only the doubt. It still holds for every merge of such a heir, not only for those of that branch |
+| `CarrierTest` | Too wide, now narrower | The reason is a move, but the one shard could lie on any nodes. They must now all belong to two of the copysets |
+| `WritesTest` | Sound | No promise bounds a wait while faults overlap without end. Faults are unchanged until a step has waited for 40 s, the step keeps its limit, and every answer is still compared with the model |
+| `ReadsWithoutCatalogTest` | Sound | The assertion is the same, and the scene now always has the pruning that it is about. If the lead moved to the starved node, the test would fail, not pass. Nothing checks the answer of a starved leader |
+
 ## Import in 0.5.0
 
 | Test | Change | Second reader |

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
@@ -197,15 +199,17 @@ class CarrierTest {
           Map<Set<String>, Long> shards =
               atSecondChunk.stream()
                   .collect(Collectors.groupingBy(CarrierTest::nodesOf, Collectors.counting()));
-          assertThat(shards.values())
-              .as("%s", shards)
-              .filteredOn(count -> count > 1)
-              .hasSizeBetween(4 - nodesDown, 4);
+          Set<Set<String>> copysets = Maps.filterValues(shards, count -> count > 1).keySet();
+          assertThat(copysets).as("%s", shards).hasSizeBetween(4 - nodesDown, 4);
           // The balancer may have begun to move one, while the copysets were still uneven.
-          assertThat(shards.values())
+          assertThat(Sets.difference(shards.keySet(), copysets))
               .as("%s", shards)
-              .filteredOn(count -> count == 1)
-              .hasSizeLessThan(2);
+              .hasSizeLessThan(2)
+              .allMatch(
+                  nodes ->
+                      Sets.combinations(copysets, 2).stream()
+                          .anyMatch(two -> two.stream().flatMap(Set::stream).toList().containsAll(nodes)),
+                  "lies between two copysets");
           pair.target.cluster.nodes().forEach(SimNode::start);
           pair.target.cluster.awaitHealthy();
           pair.assertMirrored("main");

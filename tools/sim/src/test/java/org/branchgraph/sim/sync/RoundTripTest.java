@@ -20,6 +20,7 @@ import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.Manifest;
+import org.branchgraph.api.Origins;
 import org.branchgraph.api.MergeConflict;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
@@ -66,6 +67,15 @@ class RoundTripTest {
       boolean bringsMore = doubts.stream().anyMatch(each -> each.getTarget().equals(UNSURE));
       return (bringsMore ? rest.clearEntities().clearLinks() : rest).build();
     }
+  }
+
+  /** What the bugs of {@link UnpinnedBasesTest} may have kept out of a heir's backups. */
+  private enum Lacks {
+    NOTHING,
+    /** It cannot tell who has removed an entity since a branch that was restored alone began. */
+    PROOF_OF_DELETIONS,
+    /** With mirrors, a base may also be one that only retention or a mirror holds. */
+    BASES_TOO
   }
 
   /** What became of a merge that both clusters were to make. */
@@ -162,7 +172,7 @@ class RoundTripTest {
       }
       Trial inHeir = attempt(heir, source, target, true);
       if (inHeir.isWary() && !inHeir.equals(inOriginal)) {
-        assertSameMerges(Map.of(merge, inHeir), Map.of(merge, inOriginal), true);
+        assertSameMerges(Map.of(merge, inHeir), Map.of(merge, inOriginal), Lacks.BASES_TOO);
         outcomes.add(Outcome.DOUBTED);
         continue;
       }
@@ -220,12 +230,15 @@ class RoundTripTest {
     Site heir = new Site(operator.site.world, operator.site.cluster.spec().named(name));
     assertThat(heir.restore(chain.chunks(), chain.manifests()).getLostTagsList()).isEmpty();
     assertThat(snapshots(heir, 0)).isEqualTo(chain.snapshots());
-    // A branch that was restored alone stands on a deleted mirror.
-    boolean hasMirrors =
-        chain.manifests().getLast().getBranchesList().stream()
-            .anyMatch(entry -> !entry.getOrigin().isEmpty());
+    List<Manifest.Entry> entries = chain.manifests().getLast().getBranchesList();
+    Lacks lacks =
+        entries.stream().anyMatch(Manifest.Entry::hasMirrorOf)
+            ? Lacks.BASES_TOO
+            : entries.stream().map(Manifest.Entry::getOrigin).anyMatch(Origins::isRestoring)
+                ? Lacks.PROOF_OF_DELETIONS
+                : Lacks.NOTHING;
 
-    assertSameMerges(merges(heir, heir.ownBranchNames()), chain.merges(), hasMirrors);
+    assertSameMerges(merges(heir, heir.ownBranchNames()), chain.merges(), lacks);
     heir.assertSound();
     return heir;
   }
@@ -238,27 +251,22 @@ class RoundTripTest {
     boolean swept =
         !studies.equals(snapshots(partner, 0)) || !last.snapshots().equals(snapshots(original, 0));
     if (!swept) {
-      assertSameMerges(inHeir, inOriginal, true);
+      assertSameMerges(inHeir, inOriginal, Lacks.BASES_TOO);
     }
   }
 
-  /**
-   * The heir answers as the original does, but for the bugs of {@link UnpinnedBasesTest}.
-   *
-   * @param withMirrors a base may then be one that only retention or a mirror holds. The heir says
-   *     that it lacks it, or that it cannot tell who has removed an entity since
-   */
+  /** The heir answers as the original does, but for what it may lack. */
   private static void assertSameMerges(
-      Map<String, Trial> inHeir, Map<String, Trial> inOriginal, boolean withMirrors) {
+      Map<String, Trial> inHeir, Map<String, Trial> inOriginal, Lacks lacks) {
     inOriginal.forEach(
         (merge, original) -> {
           Trial restored = requireNonNull(inHeir.get(merge), merge);
           if (!original.refusal().isEmpty()
-              || (withMirrors && restored.refusal().contains(NO_BASE))) {
+              || (lacks == Lacks.BASES_TOO && restored.refusal().contains(NO_BASE))) {
             return;
           }
           assertThat(restored.refusal()).as(merge).isEmpty();
-          if (withMirrors && !restored.disputes().equals(restored.disputes(UNSURE))) {
+          if (lacks != Lacks.NOTHING && !restored.disputes().equals(restored.disputes(UNSURE))) {
             assertThat(restored.disputes()).as(merge).containsAll(original.disputes());
             List<MergeConflict> doubts = restored.doubts();
             assertThat(restored.apartFrom(doubts)).as(merge).isEqualTo(original.apartFrom(doubts));
