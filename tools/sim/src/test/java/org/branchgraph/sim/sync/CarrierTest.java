@@ -208,7 +208,8 @@ class CarrierTest {
               .allMatch(
                   nodes ->
                       Sets.combinations(copysets, 2).stream()
-                          .anyMatch(two -> two.stream().flatMap(Set::stream).toList().containsAll(nodes)),
+                          .anyMatch(
+                              two -> two.stream().flatMap(Set::stream).toList().containsAll(nodes)),
                   "lies between two copysets");
           pair.target.cluster.nodes().forEach(SimNode::start);
           pair.target.cluster.awaitHealthy();
