@@ -83,13 +83,30 @@ public final class LocalNode {
 
   /** Starts its process unless it has one, and does not wait for it to serve. */
   public synchronized void start() {
+    if (!isRunning()) {
+      start(launcher.get());
+    }
+  }
+
+  /** What starts it again as it runs now, which may be from another build than this one. */
+  public ProcessBuilder command() {
+    try {
+      ProcessBuilder command = Processes.commandOf(pid());
+      command.command().removeIf(argument -> argument.startsWith("--founders="));
+      return command;
+    } catch (IOException e) {
+      throw new UncheckedIOException(name() + " is not running", e);
+    }
+  }
+
+  /** As {@link #start()}, with what {@link #command} returned. */
+  public synchronized void start(ProcessBuilder command) {
     if (isRunning()) {
       return;
     }
     try {
       Process process =
-          launcher
-              .get()
+          command
               .redirectErrorStream(true)
               .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()))
               .start();
@@ -132,11 +149,11 @@ public final class LocalNode {
 
   /** Freezes it, with its connections open. */
   public void pause() {
-    signal("STOP");
+    process().ifPresent(Signal.STOP::sendTo);
   }
 
   public void resume() {
-    signal("CONT");
+    process().ifPresent(Signal.CONT::sendTo);
   }
 
   /** Kills it and deletes its folder. */
@@ -181,19 +198,6 @@ public final class LocalNode {
   private Optional<ProcessHandle> process() {
     long pid = pid();
     return pid == 0 ? Optional.empty() : ProcessHandle.of(pid);
-  }
-
-  private void signal(String name) {
-    long pid = pid();
-    try {
-      if (pid != 0) {
-        Processes.signal(pid, name);
-      }
-    } catch (IOException e) {
-      if (isRunning()) {
-        throw new UncheckedIOException(e);
-      }
-    }
   }
 
   @Override

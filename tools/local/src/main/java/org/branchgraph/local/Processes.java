@@ -9,15 +9,27 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 
-/** Starts, signals and inspects Linux processes. */
+/** Starts and inspects Linux processes. */
 public final class Processes {
   private static final String MAIN_CLASS = "org.branchgraph.cli.Main";
   private static final Splitter WORDS = Splitter.onPattern("\\s+").omitEmptyStrings();
+  private static final Splitter ENTRIES = Splitter.on('\0').omitEmptyStrings();
 
   /** In /proc/PID/stat, counting from the field after the command's name. */
   private static final int START_TIME_FIELD = 19;
+
+  private static final int USER_TIME_FIELD = 11;
+  private static final double TICKS_PER_SECOND = 100;
+
+  /** In /proc/PID/net/tcp. */
+  private static final int INODE_COLUMN = 9;
 
   private Processes() {}
 
@@ -51,10 +63,13 @@ public final class Processes {
 
   /** The id on a line of its own, then what tells this process from others that had the same. */
   static String identity(long pid) {
-    String stat = read(Path.of("/proc", Long.toString(pid), "stat"));
-    List<String> fields = WORDS.splitToList(stat.substring(stat.lastIndexOf(')') + 1));
+    List<String> fields = fieldsOf(read(Path.of("/proc", Long.toString(pid), "stat")));
     String started = fields.size() > START_TIME_FIELD ? fields.get(START_TIME_FIELD) : "gone";
     return pid + "\n" + started + " " + read(Path.of("/proc/sys/kernel/random/boot_id"));
+  }
+
+  private static List<String> fieldsOf(String stat) {
+    return WORDS.splitToList(stat.substring(stat.lastIndexOf(')') + 1));
   }
 
   /** A zombie holds its files and ports until the last of its other threads has gone. */
@@ -89,8 +104,62 @@ public final class Processes {
     }
   }
 
-  static void signal(long pid, String name) throws IOException {
-    // The shell's own kill: small systems lack the program of that name.
-    run(new ProcessBuilder("sh", "-c", "kill -s " + name + " " + pid));
+  /** How to start the process again as it is now: from the same build, and on the same cores. */
+  static ProcessBuilder commandOf(long pid) throws IOException {
+    Path folder = Path.of("/proc", Long.toString(pid));
+    List<String> command = new ArrayList<>(List.of("setsid", "taskset", "-c", cores(pid)));
+    ENTRIES.split(Files.readString(folder.resolve("cmdline"))).forEach(command::add);
+    ProcessBuilder builder = new ProcessBuilder(command).redirectInput(new File("/dev/null"));
+    builder.directory(Files.readSymbolicLink(folder.resolve("cwd")).toFile()).environment().clear();
+    for (String variable : ENTRIES.split(Files.readString(folder.resolve("environ")))) {
+      int equals = variable.indexOf('=');
+      builder.environment().put(variable.substring(0, equals), variable.substring(equals + 1));
+    }
+    return builder;
+  }
+
+  /** The processor time of each of a JVM's compiler threads, by the thread's id. */
+  public static Map<String, Double> compilerSeconds(long pid) {
+    Map<String, Double> seconds = new HashMap<>();
+    for (File thread : list(pid, "task")) {
+      String stat = read(thread.toPath().resolve("stat"));
+      if (stat.contains(" CompilerThre")) {
+        List<String> fields = fieldsOf(stat);
+        long ticks =
+            Long.parseLong(fields.get(USER_TIME_FIELD))
+                + Long.parseLong(fields.get(USER_TIME_FIELD + 1));
+        seconds.put(thread.getName(), ticks / TICKS_PER_SECOND);
+      }
+    }
+    return seconds;
+  }
+
+  /** A TCP socket. One that listens has the remote port 0. */
+  public record Socket(int localPort, int remotePort) {}
+
+  public static List<Socket> sockets(long pid) {
+    Set<String> open = new HashSet<>();
+    for (File descriptor : list(pid, "fd")) {
+      try {
+        open.add(Files.readSymbolicLink(descriptor.toPath()).toString());
+      } catch (IOException closedMeanwhile) {
+        // It is no socket of the process any more.
+      }
+    }
+    return Stream.of("tcp", "tcp6")
+        .flatMap(table -> read(Path.of("/proc", Long.toString(pid), "net", table)).lines())
+        .map(WORDS::splitToList)
+        .filter(row -> open.contains("socket:[" + row.get(INODE_COLUMN) + "]"))
+        .map(row -> new Socket(portOf(row.get(1)), portOf(row.get(2))))
+        .toList();
+  }
+
+  private static int portOf(String address) {
+    return Integer.parseInt(address.substring(address.indexOf(':') + 1), 16);
+  }
+
+  private static List<File> list(long pid, String folder) {
+    File[] files = Path.of("/proc", Long.toString(pid), folder).toFile().listFiles();
+    return files == null ? List.of() : List.of(files);
   }
 }
