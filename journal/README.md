@@ -178,6 +178,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [random-sources](design/random-sources.md) | Why one more message no longer changes a seed's workload and faults |
 | [fresh-seeds](measurements/fresh-seeds.md) | The simulation on seeds that no fix had seen |
 | [fault-harness](design/fault-harness.md) | Judging the histories of real processes |
+| [disturbed-benchmark](design/disturbed-benchmark.md) | The benchmark under disturbances, and with scenarios that wait |
 | [promise-check](measurements/promise-check.md) | The independent check of the promises, and what it found |
 | [changed-tests](measurements/changed-tests.md) | Every test that was changed, and whether it stayed as strict |
 | [narrowed-promises](measurements/narrowed-promises.md) | Which of the limits in the manual were silent bugs |

@@ -5,49 +5,69 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.api.Pass;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
-import org.branchgraph.client.Transaction;
 import org.branchgraph.local.LocalCluster;
 import org.branchgraph.pump.Pump;
 
 /** One run of a workload: load, fork, mix, collect, sync, and the checks of each. */
 public final class Bench {
   public static final String FIRST_HUB = Basin.id(0);
-  private static final int GARBAGE_SAMPLE = 1_000;
   private static final Duration GARBAGE_WAIT = Duration.ofMinutes(2);
 
   private final Workload workload;
+  private final List<Period> periods;
   private final Venue venue;
   private final Database database;
   private final Team team;
   private final Progress progress;
   private final Basin basin;
+  private final Branch main;
+  private final LongRetention retention;
+  private final Garbage garbage;
   private final Findings findings = new Findings();
   private final Result result = new Result();
 
-  private Bench(Workload workload, Venue venue, Database database, Team team, Progress progress) {
+  private Bench(
+      Workload workload,
+      List<Period> periods,
+      Venue venue,
+      Database database,
+      Team team,
+      Progress progress) {
+    this.periods = periods;
     this.workload = workload;
     this.venue = venue;
     this.database = database;
     this.team = team;
     this.progress = progress;
     this.basin = new Basin(workload.graph(), workload.seed());
+    this.main = Patience.get(() -> database.branch("main"));
+    this.retention = new LongRetention(database, main);
+    this.garbage = new Garbage(basin, main, retention);
   }
 
   public static Result run(Workload workload, Venue venue, Progress progress) {
+    return run(workload, List.of(), venue, progress);
+  }
+
+  /** The periods divide up the workload's seconds, and need its fine timeline. */
+  public static Result run(
+      Workload workload, List<Period> periods, Venue venue, Progress progress) {
+    LocalCluster disturbed = venue.disturbed();
+    if (disturbed != null) {
+      NodeFaults.prepare(disturbed, periods, progress);
+    }
     try (Database database = Database.connect(venue.config());
         Team team = new Team(database, venue.run(), venue.part(), venue.parts())) {
       try {
-        return new Bench(workload, venue, database, team, progress).run();
+        return new Bench(workload, periods, venue, database, team, progress).run();
       } catch (RuntimeException e) {
         team.giveUp(e);
         throw e;
@@ -57,16 +77,21 @@ public final class Bench {
 
   /** Writes the workload's basin to a branch. */
   public static void load(Workload.Graph graph, long seed, Database database, Branch branch) {
-    LongRetention.during(
-        database,
-        branch,
-        () -> Loader.loadThroughManyNodes(graph, seed, branch, Team.alone(database), line -> {}));
+    try (var retention = new LongRetention(database, branch)) {
+      retention.begin();
+      Loader.loadThroughManyNodes(graph, seed, branch, Team.alone(database), line -> {});
+    }
   }
 
   private Result run() {
-    Branch main = Patience.get(() -> database.branch("main"));
+    try (retention) {
+      return runPhases();
+    }
+  }
+
+  private Result runPhases() {
     result.put("client_tls", !venue.config().ca().isEmpty());
-    requireBasinAsStated(main);
+    requireBasinAsStated();
     Config partner = workload.sync() && team.isFirst() ? venue.partner() : null;
     SyncPhase sync =
         partner == null ? null : new SyncPhase(database, partner, venue.run(), result, progress);
@@ -76,11 +101,11 @@ public final class Bench {
       batch.forkParent(main);
       sync.mirror(batch.branches());
     }
-    load(main);
+    load();
     if (sync != null && batch == null) {
       sync.mirror(List.of("main"));
     }
-    Scenarios scenarios = mix(main);
+    Scenarios scenarios = mix();
     gatherFindings();
     if (batch != null) {
       progress.accept("Writing the changes for the sync");
@@ -120,7 +145,7 @@ public final class Bench {
     progress.phaseEnded(result);
   }
 
-  private void requireBasinAsStated(Branch main) {
+  private void requireBasinAsStated() {
     boolean present = Patience.read(main, tx -> tx.get(Basin.id(0)).isPresent());
     if (present != venue.loaded()) {
       throw new IllegalArgumentException(
@@ -130,17 +155,21 @@ public final class Bench {
     }
   }
 
-  private void load(Branch main) {
+  private void load() {
     if (venue.loaded()) {
       result.put("load_seconds", 0.0);
-    } else if (team.isFirst()) {
-      LongRetention.during(database, main, () -> loadShare(main));
-    } else {
-      loadShare(main);
+      return;
+    }
+    if (team.isFirst()) {
+      retention.begin();
+    }
+    loadShare();
+    if (periods.stream().noneMatch(Period::sweeps)) {
+      retention.end();
     }
   }
 
-  private void loadShare(Branch main) {
+  private void loadShare() {
     team.meet("ready");
     long start = System.nanoTime();
     progress.accept(String.format(Locale.ROOT, "Loading %,d entities", basin.size()));
@@ -149,10 +178,10 @@ public final class Bench {
     result.put("load_seconds", Tasks.secondsSince(start));
   }
 
-  private Scenarios mix(Branch main) {
+  private Scenarios mix() {
     Integer separate = workload.separateClients();
     if (separate == null) {
-      return mix(main, List.of(database));
+      return mix(List.of(database));
     }
     // Another process's client has its stand-in here, for the checks.
     List<Database> clients =
@@ -164,7 +193,7 @@ public final class Bench {
                         : Database.connect(venue.config().withStreams(1)))
             .toList();
     try {
-      return mix(main, clients);
+      return mix(clients);
     } finally {
       clients.stream().filter(client -> !client.equals(database)).forEach(Database::close);
     }
@@ -174,7 +203,7 @@ public final class Bench {
     return workload.dealsOutClients(team.size());
   }
 
-  private Scenarios mix(Branch main, List<Database> clients) {
+  private Scenarios mix(List<Database> clients) {
     String baseName = venue.run() + "-base";
     if (team.isFirst()) {
       // The tag lets later generations fork at the same stamp, however short the retention.
@@ -198,10 +227,10 @@ public final class Bench {
           }
           return Scenarios.fork(database, clients, team, workload.branches(), trunk, base, prefix);
         };
-    LocalCluster local = venue.local();
+    LocalCluster local = venue.local() != null ? venue.local() : venue.disturbed();
     var metrics = new NodeMetrics(database);
     Servers servers = local != null ? new LocalServers(local) : new RemoteServers(metrics);
-    checkCacheShare(metrics, main, List.of(base));
+    checkCacheShare(metrics, List.of(base));
     try (Database observer = Database.connect(venue.config().withStreams(1));
         Passes passes =
             workload.gc() && team.isFirst()
@@ -210,26 +239,17 @@ public final class Bench {
                 : null) {
       Measurement.Outcome outcome =
           new Measurement(
-                  workload,
-                  !venue.loaded(),
-                  database,
-                  observer,
-                  team,
-                  servers,
-                  metrics,
-                  findings,
-                  result,
-                  progress)
+                  workload, periods, venue, garbage, database, observer, team, servers, metrics,
+                  findings, result, progress)
               .run(forks);
       if (passes != null) {
         passes.stop();
       }
       countEdits(outcome.scenarios());
       if (passes != null) {
-        findings.attempt("collection", () -> checkCollection(passes, outcome.tally(), main));
+        findings.attempt("collection", () -> checkCollection(passes, outcome.tally()));
       }
-      checkCacheShare(
-          metrics, main, outcome.scenarios().forks().stream().map(Scenario::branch).toList());
+      checkCacheShare(metrics, outcome.scenarios().forks().stream().map(Scenario::branch).toList());
       return outcome.scenarios();
     }
   }
@@ -244,7 +264,7 @@ public final class Bench {
     result.put("edits_stored", team.sum("stored", stored));
   }
 
-  private void checkCacheShare(NodeMetrics metrics, Branch main, List<Branch> forks) {
+  private void checkCacheShare(NodeMetrics metrics, List<Branch> forks) {
     Double share = workload.cacheShare();
     if (share != null && team.isFirst()) {
       ClusterStatus status = Patience.status(database);
@@ -259,7 +279,7 @@ public final class Bench {
     }
   }
 
-  private void checkCollection(Passes passes, Tally period, Branch main) {
+  private void checkCollection(Passes passes, Tally period) {
     passes.close();
     List<Passes.Finished> finished = passes.finished();
     List<Pass> during =
@@ -282,42 +302,25 @@ public final class Bench {
     // Another cluster's retention may be far longer than this run.
     LocalCluster local = venue.local();
     if (local != null) {
-      awaitGarbageGone(main, local);
+      awaitGarbageGone(local);
     } else {
-      List<String> garbage = sampleOfGarbage();
-      result.put(
-          "gc_garbage_left_share", countPresent(main, garbage) / Math.max(1.0, garbage.size()));
+      result.put("gc_garbage_left_share", garbage.shareLeft());
     }
   }
 
-  private List<String> sampleOfGarbage() {
-    int garbage = basin.size() - basin.live();
-    int sample = Math.min(garbage, GARBAGE_SAMPLE);
-    return LongStream.range(0, sample)
-        .mapToObj(i -> Basin.id(basin.live() + (int) (i * garbage / sample)))
-        .toList();
-  }
-
-  private void awaitGarbageGone(Branch main, LocalCluster local) {
-    List<String> ids = sampleOfGarbage();
+  private void awaitGarbageGone(LocalCluster local) {
     long deadline = System.nanoTime() + GARBAGE_WAIT.toNanos();
-    for (long left; (left = countPresent(main, ids)) > 0; Passes.runOne(database)) {
+    for (double left; (left = garbage.shareLeft()) > 0; Passes.runOne(database)) {
       if (System.nanoTime() > deadline) {
-        findings.add(left + " of " + ids.size() + " unreachable entities were never collected");
+        findings.add(
+            String.format(
+                Locale.ROOT,
+                "%.1f%% of the unreachable entities were never collected",
+                100 * left));
         return;
       }
       local.up(); // Garbage waits for a killed node, which may have had transactions open.
       Tasks.sleep(Duration.ofSeconds(1));
     }
-  }
-
-  /** Reads the past, because what a transaction that can write has read is kept. */
-  private static long countPresent(Branch branch, List<String> ids) {
-    return Patience.get(
-        () -> {
-          try (Transaction tx = branch.transactionAt(branch.latestStamp())) {
-            return tx.getMany(ids, false).stream().filter(Optional::isPresent).count();
-          }
-        });
   }
 }

@@ -51,6 +51,10 @@ final class Draws {
         : scenarios.all().get(1 + forks.next());
   }
 
+  Scenario mainOr(Scenario fork) {
+    return chance(workload.branches().mainShare()) ? scenarios.main() : fork;
+  }
+
   /** As {@link #scenario}, for a draw that all generators make; null if it is another's to run. */
   @Nullable Scenario scenarioOf(Team team, int clients) {
     if (chance(workload.branches().mainShare())) {

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.branchgraph.local.LocalCluster;
 import org.branchgraph.local.LocalNode;
+import org.branchgraph.local.Processes;
 
 /** Nodes on this machine, read through {@code /proc}. */
 record LocalServers(LocalCluster cluster) implements Servers {
@@ -23,6 +24,13 @@ record LocalServers(LocalCluster cluster) implements Servers {
       }
     }
     return usage;
+  }
+
+  /** The processor time of each compiler thread that the nodes have now, by the thread's id. */
+  Map<String, Double> compilerSeconds() {
+    Map<String, Double> seconds = new HashMap<>();
+    cluster.nodes().forEach(node -> seconds.putAll(Processes.compilerSeconds(node.pid())));
+    return seconds;
   }
 
   @Override

@@ -5,30 +5,46 @@ import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 
 /**
- * Keeps the collector off a branch whose entities still lack their links. An open transaction would
- * save them too, but each pass would first flag all of them, and a failing node would end it.
+ * Keeps the collector off a branch, such as one whose entities still lack their links. An open
+ * transaction would save them too, but each pass would first flag all of them, and a failing node
+ * would end it.
  */
-final class LongRetention {
+final class LongRetention implements AutoCloseable {
   private static final Duration LENGTH = Duration.ofHours(24);
 
-  private LongRetention() {}
+  private final Database database;
+  private final Branch branch;
+  private final Duration own;
+  private volatile boolean isSet;
 
-  static void during(Database database, Branch branch, Runnable work) {
-    var own = Duration.ofMillis(branch.info().getRetentionMillis());
+  LongRetention(Database database, Branch branch) {
+    this.database = database;
+    this.branch = branch;
+    this.own = Duration.ofMillis(branch.info().getRetentionMillis());
+  }
+
+  void begin() {
     long clusters = Patience.status(database).getRetentionMillis();
-    if (Math.max(own.toMillis(), clusters) >= LENGTH.toMillis()) {
-      work.run();
-      return;
-    }
-    set(branch, LENGTH);
-    try {
-      work.run();
-    } finally {
-      set(branch, own);
+    if (Math.max(own.toMillis(), clusters) < LENGTH.toMillis()) {
+      set(LENGTH);
+      isSet = true;
     }
   }
 
-  private static void set(Branch branch, Duration retention) {
+  /** Gives the branch its own retention back, if it has not got that already. */
+  void end() {
+    if (isSet) {
+      set(own);
+      isSet = false;
+    }
+  }
+
+  @Override
+  public void close() {
+    end();
+  }
+
+  private void set(Duration retention) {
     Patience.get(
         () -> {
           branch.setRetention(retention);

@@ -1,5 +1,7 @@
 package org.branchgraph.bench;
 
+import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.branchgraph.bench.Tally.Sum;
 import org.branchgraph.client.Database;
+import org.branchgraph.local.LocalCluster;
 
 /** Finds the load to offer, if the workload leaves that open, and measures at it. */
 final class Measurement {
@@ -23,6 +26,7 @@ final class Measurement {
   private static final long SCRAPE_LEAD_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int NARRATED_ONE_IN = 10;
   private static final int QUIET_FORKS = 20;
+  private static final Duration RECOVERY_TIME = Duration.ofMinutes(3);
 
   private final Workload workload;
   private final Database database;
@@ -33,12 +37,16 @@ final class Measurement {
   private final Findings findings;
   private final Result result;
   private final Progress progress;
-  private final boolean isFresh;
+  private final List<Period> periods;
+  private final Venue venue;
+  private final Garbage garbage;
   private final SplittableRandom seeds;
 
   Measurement(
       Workload workload,
-      boolean isFresh,
+      List<Period> periods,
+      Venue venue,
+      Garbage garbage,
       Database database,
       Database observer,
       Team team,
@@ -47,7 +55,9 @@ final class Measurement {
       Findings findings,
       Result result,
       Progress progress) {
-    this.isFresh = isFresh;
+    this.periods = periods;
+    this.venue = venue;
+    this.garbage = garbage;
     this.workload = workload;
     this.database = database;
     this.observer = observer;
@@ -75,13 +85,18 @@ final class Measurement {
     }
     double commitShare = workload.mix().commitShare();
     if (commitsPerSecond != null) {
-      return measure(forks.get(), new Traffic.Open(commitsPerSecond / commitShare, false));
+      double rate = commitsPerSecond / commitShare;
+      return measure(
+          forks.get(),
+          workload.paced()
+              ? new Traffic.Paced(rate, venue.python())
+              : new Traffic.Open(rate, false, periods));
     }
     double estimate = estimate(forks.get());
     List<String> stepDowns = new ArrayList<>();
-    // A kill is expected to break the limits, so it is no reason to step down.
+    // A fault is expected to break the limits, so it is no reason to step down.
     Outcome outcome =
-        workload.killNodeAtSecond() == null
+        workload.killNodeAtSecond() == null && periods.isEmpty()
             ? approach(estimate, forks, stepDowns)
             : attempt(forks.get(), estimate, false);
     result.put("step_downs", stepDowns);
@@ -109,7 +124,7 @@ final class Measurement {
 
   private Outcome attempt(Scenarios scenarios, double rate, boolean stopsWhenLost) {
     result.put("offered_commits_per_second", rate * workload.mix().commitShare());
-    return measure(scenarios, new Traffic.Open(rate, stopsWhenLost));
+    return measure(scenarios, new Traffic.Open(rate, stopsWhenLost, periods));
   }
 
   private double estimate(Scenarios scenarios) {
@@ -130,7 +145,8 @@ final class Measurement {
   }
 
   private boolean sustains(Traffic traffic, double rate, double seconds) {
-    Tally tally = traffic.run(new Traffic.Open(rate, true), seconds / 4, seconds, counted -> {});
+    Tally tally =
+        traffic.run(new Traffic.Open(rate, true, List.of()), seconds / 4, seconds, counted -> {});
     progress.accept("  " + verdict(rate, tally));
     return tally.misses().isEmpty();
   }
@@ -146,10 +162,14 @@ final class Measurement {
     var audit = new Audit(observer, scenarios, findings);
     var traffic = new Traffic(workload, database, team, scenarios, audit, seeds);
     var spending = new Spending(servers);
+    var schedule =
+        new Schedule(
+            periods, venue.disturbed(), garbage, database, servers, seeds.split(), progress);
     progress.accept(
         "Warming up at "
             + switch (load) {
               case Traffic.Open open -> describe(open.operationsPerSecond());
+              case Traffic.Paced paced -> describe(paced.operationsPerSecond());
               case Traffic.Closed closed -> closed.clients() + " clients";
             });
     Tally tally =
@@ -160,18 +180,39 @@ final class Measurement {
             counted ->
                 Tasks.together(
                     List.of(
-                        () -> watch(traffic, counted, spending), () -> narrate(traffic, counted))));
+                        () -> watch(traffic, counted, spending),
+                        () -> narrate(traffic, counted),
+                        () -> probeMachine(traffic, counted),
+                        () -> disturb(schedule, counted))));
     progress.accept("Measured " + verdict(tally.perSecond(Sum.ANSWERED), tally));
     if (tally.count(Tally.Kind.FORK) == 0 && team.isFirst()) {
       findings.attempt("forks", () -> timeQuietForks(scenarios, tally));
     }
     result.putTraffic(tally, workload);
+    if (team.isFirst() && !periods.isEmpty()) {
+      result.put("periods", schedule.figures(tally));
+    }
     result.putSpending(spending, tally.get(Sum.COMMITS));
     progress.accept("The nodes took " + result.count("server_micros_per_commit") + " µs a commit");
     result.put("fork_all_seconds", scenarios.forkSeconds());
     progress.phaseEnded(result);
     check(scenarios, audit);
     return new Outcome(tally, scenarios);
+  }
+
+  private void probeMachine(Traffic traffic, Tally tally) {
+    if (workload.fineTimeline()) {
+      LocalCluster disturbed = venue.disturbed();
+      Path folder =
+          disturbed != null ? disturbed.dir() : Path.of(System.getProperty("java.io.tmpdir"));
+      new MachineProbe(tally, traffic::isStopped).run(folder);
+    }
+  }
+
+  private void disturb(Schedule schedule, Tally tally) {
+    if (team.isFirst() && !periods.isEmpty()) {
+      Tasks.onOwnThread("bench-schedule", () -> schedule.run(tally.from())).run();
+    }
   }
 
   /** Accounts for processor time over exactly the counted period, and kills a node if asked. */
@@ -182,7 +223,7 @@ final class Measurement {
     long scrapedAt = System.nanoTime();
     Map<String, ToDoubleFunction<String>> before = scrape();
     Tasks.sleepUntil(tally.from());
-    long clientCpu = ownCpuNanos();
+    long clientCpu = traffic.cpuNanos();
     Instant from = Instant.now().minusNanos(System.nanoTime() - tally.from());
     result.put("measured_from_unix_millis", from.toEpochMilli());
     sample.run();
@@ -196,7 +237,7 @@ final class Measurement {
       progress.accept("Killed " + node);
     }
     sampleUntil(tally.to(), traffic, sample);
-    tally.add(Sum.CLIENT_CPU_NANOS, ownCpuNanos() - clientCpu);
+    tally.add(Sum.CLIENT_CPU_NANOS, traffic.cpuNanos() - clientCpu);
     double share = tally.seconds() / Tasks.secondsSince(scrapedAt);
     scrape()
         .forEach((node, after) -> addGrowth(tally, before.getOrDefault(node, after), after, share));
@@ -254,11 +295,16 @@ final class Measurement {
   }
 
   private void check(Scenarios scenarios, Audit audit) {
+    LocalCluster disturbed = venue.disturbed();
+    if (disturbed != null) {
+      findings.attempt("the recovery", () -> disturbed.awaitHealthy(RECOVERY_TIME));
+    }
     progress.accept("Checking the answers");
     result.add("edits_read_back", team.sum("edits", findings.count("the samples", audit::finish)));
     progress.accept("Checking the amounts");
     long amounts =
-        findings.count("the amounts", () -> Amounts.check(scenarios, isFresh, team, findings));
+        findings.count(
+            "the amounts", () -> Amounts.check(scenarios, !venue.loaded(), team, findings));
     result.add("amounts_checked", team.sum("amounts", amounts));
   }
 
@@ -273,9 +319,5 @@ final class Measurement {
     return share == 0
         ? String.format(Locale.ROOT, "%,.0f reads/s", operationsPerSecond)
         : String.format(Locale.ROOT, "%,.0f commits/s", operationsPerSecond * share);
-  }
-
-  private static long ownCpuNanos() {
-    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
   }
 }

@@ -1,47 +1,31 @@
 package org.branchgraph.bench;
 
-import java.util.Arrays;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import org.branchgraph.bench.Tally.Kind;
 import org.branchgraph.bench.Tally.Sum;
-import org.branchgraph.client.Branch;
-import org.branchgraph.client.Condition;
-import org.branchgraph.client.Entity;
-import org.branchgraph.client.Isolation;
-import org.branchgraph.client.Link;
-import org.branchgraph.client.LinkedEntity;
 import org.branchgraph.client.OutcomeUnknownException;
-import org.branchgraph.client.Transaction;
-import org.branchgraph.client.Traversal;
 import org.jspecify.annotations.Nullable;
 
 /** Draws the mix's operations, sends them, and accounts for the answers. Belongs to one thread. */
 final class Operations {
   private static final int UPSTREAM_ENTITIES = 1_000;
-  private static final String HUB_LINK = "reports";
-
-  /** Transfers that read may overdraw, so those that do not must be let to do the same work. */
-  private static final Condition WITHIN_CREDIT = Condition.atLeast(-1_000_000_000_000L);
 
   private final Workload workload;
   private final Draws draws;
   private final WeakEdits edits;
   private final Audit audit;
   private final Tally tally;
-  private final Calls calls;
+  private final Caller caller;
   private final double[] weights;
 
   Operations(
-      Workload workload, Draws draws, WeakEdits edits, Audit audit, Tally tally, Calls calls) {
-    this.calls = calls;
+      Workload workload, Draws draws, WeakEdits edits, Audit audit, Tally tally, Caller caller) {
+    this.caller = caller;
     this.workload = workload;
     this.draws = draws;
     this.edits = edits;
@@ -51,8 +35,10 @@ final class Operations {
     this.weights = new double[] {mix.weakEdit(), mix.weakRead(), mix.strong()};
   }
 
-  /** Starts one operation. The future completes normally once it has been accounted for. */
-  CompletableFuture<?> start(Scenario scenario, long due) {
+  /**
+   * Starts one operation. Once it has been accounted for, the future tells whether it succeeded.
+   */
+  CompletableFuture<Boolean> start(Scenario scenario, long due) {
     return switch (draws.weighted(weights)) {
       case 0 -> edit(scenario, due);
       case 1 ->
@@ -63,13 +49,11 @@ final class Operations {
     };
   }
 
-  private CompletableFuture<?> edit(Scenario scenario, long due) {
-    Branch branch = scenario.branch();
-    Transaction tx = branch.transaction(Isolation.WEAK);
-    List<WeakEdits.Trace> traces = edits.addTo(tx, scenario);
+  private CompletableFuture<Boolean> edit(Scenario scenario, long due) {
+    List<WeakEdits.Trace> traces = new ArrayList<>();
     LongConsumer book = stamp -> traces.forEach(trace -> trace.book().accept(stamp));
-    return calls
-        .start(branch, tx::commitAsync, tx::commit)
+    return caller
+        .edit(scenario.branch(), tx -> traces.addAll(edits.addTo(tx, scenario)))
         .handle(
             (stamp, error) -> {
               if (endCommit(Kind.WEAK_EDIT, scenario, due, error)) {
@@ -81,59 +65,30 @@ final class Operations {
               } else if (causeOf(error) instanceof OutcomeUnknownException unknown) {
                 audit.resolveLater(unknown, book);
               }
-              return true;
+              return error == null;
             });
   }
 
-  private CompletableFuture<?> read(Scenario scenario, long due) {
+  private CompletableFuture<Boolean> read(Scenario scenario, long due) {
     String id = Basin.id(draws.entity());
     boolean content = draws.chance(workload.weakRead().contentShare());
-    int hops = workload.weakRead().hops();
-    Branch branch = scenario.branch();
-    CompletableFuture<Integer> links =
-        hops == 1
-            ? calls
-                .start(branch, () -> branch.readAsync(id, content), () -> branch.read(id, content))
-                .thenApply(this::linksOf)
-                .thenApply(List::size)
-            : calls.run(
-                branch,
-                Isolation.WEAK,
-                tx -> follow(tx, List.of(id), new HashSet<>(Set.of(id)), hops, content));
-    return links.handle(
-        (count, error) -> {
-          if (end(Kind.WEAK_READ, due, error) && tally.covers(due)) {
-            tally.add(Sum.LINK_READS, 1);
-            tally.add(Sum.LINKS_READ, count);
-            audit.sampleLinks(scenario.branch(), id, count);
-          }
-          return true;
-        });
-  }
-
-  /** Reads the entities and those that they link to, and returns how many links that showed. */
-  private CompletableFuture<Integer> follow(
-      Transaction tx, List<String> ids, Set<String> seen, int hops, boolean content) {
-    return calls
-        .step(() -> tx.getLinkedAsync(ids, content), () -> tx.getLinked(ids, content))
-        .thenCompose(
-            found -> {
-              List<Link> links = found.stream().flatMap(one -> linksOf(one).stream()).toList();
-              List<String> next = links.stream().map(Link::target).filter(seen::add).toList();
-              return hops == 1 || next.isEmpty()
-                  ? CompletableFuture.completedFuture(links.size())
-                  : follow(tx, next, seen, hops - 1, false).thenApply(more -> more + links.size());
+    return caller
+        .read(scenario.branch(), id, content)
+        .handle(
+            (count, error) -> {
+              if (end(Kind.WEAK_READ, due, error) && tally.covers(due)) {
+                tally.add(Sum.LINK_READS, 1);
+                tally.add(Sum.LINKS_READ, count);
+                audit.sampleLinks(scenario.branch(), id, count);
+              }
+              return error == null;
             });
   }
 
-  private CompletableFuture<?> traceUpstream(Scenario scenario, long due) {
+  private CompletableFuture<Boolean> traceUpstream(Scenario scenario, long due) {
     int entity = draws.entity();
-    Traversal walk = Traversal.in(Basin.id(entity)).limit(UPSTREAM_ENTITIES);
-    return calls
-        .run(
-            scenario.branch(),
-            Isolation.WEAK,
-            tx -> calls.step(() -> tx.traverseAsync(walk), () -> tx.traverse(walk).toList()))
+    return caller
+        .upstream(scenario.branch(), Basin.id(entity), UPSTREAM_ENTITIES)
         .thenAccept(
             ids -> {
               // Every live entity is reached from root, so an unfinished trace is a full one.
@@ -145,7 +100,7 @@ final class Operations {
         .handle((done, error) -> end(Kind.UPSTREAM, due, error));
   }
 
-  private CompletableFuture<?> transfer(Scenario scenario, long due) {
+  private CompletableFuture<Boolean> transfer(Scenario scenario, long due) {
     Workload.Strong strong = workload.strong();
     var transfer =
         new Transfer(
@@ -153,20 +108,9 @@ final class Operations {
             strong.writes(),
             draws.random().nextInt(1, 11),
             draws.chance(strong.hubLinkShare()) ? Basin.id(draws.hub()) : null);
-    List<String> ids = Arrays.stream(transfer.entities).mapToObj(Basin::id).toList();
     var attempts = new AtomicInteger();
-    return calls
-        .run(
-            scenario.branch(),
-            Isolation.STRONG,
-            tx -> {
-              attempts.incrementAndGet();
-              return strong.oneRequest()
-                  ? commitUnread(tx, transfer, ids)
-                  : calls
-                      .step(() -> tx.getManyAsync(ids, false), () -> tx.getMany(ids, false))
-                      .thenCompose(found -> commitTransfer(tx, transfer, found));
-            })
+    return caller
+        .transfer(scenario.branch(), transfer, attempts)
         .handle(
             (stamp, error) -> {
               if (endCommit(Kind.STRONG, scenario, due, error)) {
@@ -179,72 +123,16 @@ final class Operations {
                 tally.add(Sum.STRONG_ATTEMPTS, attempts.get());
                 tally.add(Sum.STRONG_RETRIES, attempts.get() - 1);
               }
-              return true;
+              return error == null;
             });
   }
 
-  /** The first of the entities gives {@code amount} to each other one that is written. */
-  private record Transfer(int[] entities, int writes, long amount, @Nullable String hub) {
-    long change(int index) {
-      return index == 0 ? -amount * (writes - 1) : amount;
-    }
-
-    void book(Scenario scenario) {
-      for (int i = 0; i < writes; i++) {
-        scenario.move(entities[i], change(i));
-      }
-      scenario.acknowledged().add(Acknowledged.Kind.ADDED_LINKS, hub == null ? 0 : 1);
-    }
-  }
-
-  private CompletableFuture<Long> commitTransfer(
-      Transaction tx, Transfer transfer, List<Optional<Entity>> found) {
-    List<Entity> entities = found.stream().map(this::checked).toList();
-    for (int i = 0; i < transfer.writes; i++) {
-      long amount = Basin.amountOf(entities.get(i)) + transfer.change(i);
-      tx.set(entities.get(i).id(), Map.of(Basin.AMOUNT, amount));
-    }
-    return linkAndCommit(tx, transfer);
-  }
-
-  private CompletableFuture<Long> commitUnread(
-      Transaction tx, Transfer transfer, List<String> ids) {
-    ids.forEach(id -> tx.require(id, Basin.AMOUNT, WITHIN_CREDIT));
-    for (int i = 0; i < transfer.writes; i++) {
-      tx.add(ids.get(i), Map.of(Basin.AMOUNT, transfer.change(i)));
-    }
-    return linkAndCommit(tx, transfer);
-  }
-
-  private CompletableFuture<Long> linkAndCommit(Transaction tx, Transfer transfer) {
-    if (transfer.hub != null) {
-      tx.link(Basin.id(transfer.entities[0]), HUB_LINK, transfer.hub);
-    }
-    return calls.step(tx::commitAsync, tx::commit);
-  }
-
-  private List<Link> linksOf(Optional<LinkedEntity> found) {
-    checked(found.map(LinkedEntity::entity));
-    return found.orElseThrow().links();
-  }
-
-  private Entity checked(Optional<Entity> found) {
-    Entity entity = found.orElseThrow(() -> new IllegalStateException("a live entity is missing"));
-    if (entity.props().size() < workload.graph().propsPerEntity()) {
-      throw new IllegalStateException(entity.id() + " has only the props " + entity.props());
-    }
-    return entity;
-  }
-
   private boolean endCommit(Kind kind, Scenario scenario, long due, @Nullable Throwable error) {
-    if (!end(kind, due, error)) {
-      scenario.refused(due);
-      return false;
-    }
+    boolean committed = end(kind, due, error);
     long now = System.nanoTime();
-    long gap = scenario.committed(due, now);
+    long gap = committed ? scenario.committed(due, now) : scenario.refused(due, now);
     tally.raise(Tally.Max.COMMIT_GAP_NANOS, due, Math.min(gap, now - tally.from()));
-    return true;
+    return committed;
   }
 
   /** Returns whether the operation succeeded. */

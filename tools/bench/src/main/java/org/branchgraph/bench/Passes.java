@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
@@ -31,6 +32,7 @@ public final class Passes implements AutoCloseable {
   private final boolean dry;
   private final Consumer<String> progress;
   private volatile long giveUpAt;
+  private boolean isJoined;
 
   public Passes(Database database) {
     this(database, Duration.ZERO, line -> {});
@@ -85,11 +87,18 @@ public final class Passes implements AutoCloseable {
     }
   }
 
-  /** Waits for the pass that is running, but not for long. */
+  /** Waits for the pass that is running, but not for long. A failure is thrown only once. */
   @Override
   public void close() {
     stop();
-    loop.join();
+    if (!isJoined) {
+      isJoined = true;
+      try {
+        loop.join();
+      } catch (CompletionException e) {
+        throw e.getCause() instanceof RuntimeException cause ? cause : e;
+      }
+    }
   }
 
   private void repeat() {

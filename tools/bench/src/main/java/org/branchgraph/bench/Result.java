@@ -76,6 +76,12 @@ public final class Result {
     put("packets_per_commit", ratio(tally.get(Sum.PACKETS), tally.get(Sum.COMMITS)));
     put("weak_lag_ms_max", tally.get(Max.LAG_NANOS) / 1e6);
     put("longest_commit_gap_ms", tally.get(Max.COMMIT_GAP_NANOS) / 1e6);
+    if (workload.paced()) {
+      put(
+          "scenarios_on_pace_share",
+          ratio(tally.get(Sum.SCENARIOS_ON_PACE), tally.get(Sum.PACED_SCENARIOS)));
+      put("behind_pace_ms_max", tally.get(Max.BEHIND_PACE_NANOS) / 1e6);
+    }
     put("client_cpu_seconds", tally.get(Sum.CLIENT_CPU_NANOS) / 1e9);
     put(
         "client_micros_per_commit",
@@ -98,6 +104,7 @@ public final class Result {
     moment.put("weak_lag_ms_max", Math.round(slice.get(Max.LAG_NANOS) / 1e6));
     moment.put("longest_commit_gap_ms", Math.round(slice.get(Max.COMMIT_GAP_NANOS) / 1e6));
     if (isFine) {
+      moment.put("machine", MachineProbe.figures(slice));
       Tally.LIMITED.forEach(kind -> moment.put(Tally.nameOf(kind) + "_ms", slice.histogram(kind)));
     }
     return moment;
@@ -144,7 +151,7 @@ public final class Result {
     put("gc_longest_pass_seconds", seconds);
   }
 
-  private static Map<String, Object> latency(Tally tally, Kind kind) {
+  static Map<String, Object> latency(Tally tally, Kind kind) {
     Map<String, Object> latency = new LinkedHashMap<>();
     latency.put("p50", tally.millis(kind, 50));
     latency.put("p99", tally.millis(kind, 99));
@@ -154,7 +161,7 @@ public final class Result {
     return latency;
   }
 
-  private static double ratio(double amount, double per) {
+  static double ratio(double amount, double per) {
     return per == 0 ? 0 : amount / per;
   }
 

@@ -64,8 +64,10 @@ final class Scenario {
     return removals;
   }
 
-  synchronized void refused(long due) {
+  /** Returns the gap so far, which no commit may ever end. */
+  synchronized long refused(long due, long now) {
     firstRefusedDue = Math.min(firstRefusedDue, due);
+    return now - Math.max(lastCommitAt, firstRefusedDue);
   }
 
   /** Returns for how long a commit was wanted here and none was acknowledged. */

@@ -55,12 +55,18 @@ final class Tally {
     REMOTE_READS,
     PACKETS,
     CLIENT_CPU_NANOS,
-    CUT_SHORT
+    CUT_SHORT,
+    PACED_SCENARIOS,
+    SCENARIOS_ON_PACE
   }
 
   enum Max {
     LAG_NANOS,
-    COMMIT_GAP_NANOS
+    COMMIT_GAP_NANOS,
+    BEHIND_PACE_NANOS,
+    PROBE_PAUSE_NANOS,
+    PROBE_SYNC_NANOS,
+    STOLEN_NANOS
   }
 
   private final long from;
@@ -99,6 +105,19 @@ final class Tally {
   /** The same period in short pieces, which show what a fault did and when. */
   List<Tally> slices() {
     return slices;
+  }
+
+  /** The slices from the first up to the end, which is not among them, as one period. */
+  Tally span(int first, int end) {
+    List<Tally> pieces = slices.subList(first, end);
+    var all = new Tally(pieces.getFirst().from, pieces.getLast().to, pieces);
+    all.refusal = refusal;
+    pieces.forEach(all::addCounts);
+    return all;
+  }
+
+  void addCounts(Tally other) {
+    addEncoded(ByteBuffer.wrap(other.encode().toByteArray()));
   }
 
   private @Nullable Tally sliceAt(long nanos) {
@@ -221,11 +240,15 @@ final class Tally {
         || LIMITED.stream().anyMatch(kind -> millis(kind, 50) * 1e6 > LATENCY_LIMIT_NANOS);
   }
 
+  boolean isOverLimit(Kind kind) {
+    return slow.get(kind.ordinal()) * 100 > count(kind);
+  }
+
   /** The limits that the period missed, in words. */
   List<String> misses() {
     List<String> misses = new ArrayList<>();
     for (Kind kind : LIMITED) {
-      if (slow.get(kind.ordinal()) * 100 > count(kind)) {
+      if (isOverLimit(kind)) {
         misses.add(String.format(Locale.ROOT, "%s p99 %.0f ms", nameOf(kind), millis(kind, 99)));
       }
     }
@@ -235,6 +258,10 @@ final class Tally {
     long refused = get(Sum.REFUSED);
     if (refused > 0 && refused >= REFUSED_SHARE_LIMIT * (refused + get(Sum.ANSWERED))) {
       misses.add(refused + " refused (" + refusal + ")");
+    }
+    long behind = get(Sum.PACED_SCENARIOS) - get(Sum.SCENARIOS_ON_PACE);
+    if (behind * 100 > get(Sum.PACED_SCENARIOS)) {
+      misses.add(behind + " of " + get(Sum.PACED_SCENARIOS) + " scenarios fell behind");
     }
     if (misses.isEmpty() && get(Sum.CUT_SHORT) > 0) {
       misses.add("a generator process gave up");

@@ -2,6 +2,7 @@ package org.branchgraph.bench;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -46,6 +47,12 @@ public final class Tasks {
   /** Runs them all at once, and returns when all have ended. */
   public static void together(List<Runnable> tasks) {
     forEach(tasks, tasks.size(), Runnable::run);
+  }
+
+  /** For a task that must keep its times, however busy the virtual threads are. */
+  static Runnable onOwnThread(String name, Runnable task) {
+    return () ->
+        CompletableFuture.runAsync(task, Thread.ofPlatform().name(name).daemon()::start).join();
   }
 
   public static void sleep(Duration duration) {

@@ -1,13 +1,13 @@
 package org.branchgraph.bench;
 
 import static java.util.Objects.requireNonNullElse;
+import static org.branchgraph.bench.Tasks.onOwnThread;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -15,8 +15,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.branchgraph.bench.Tally.Kind;
 import org.branchgraph.client.Database;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the mix on one generation of scenarios, a period at a time. */
 final class Traffic {
@@ -37,7 +40,11 @@ final class Traffic {
   sealed interface Load {}
 
   /** Arrivals at random, whatever became of earlier ones. */
-  record Open(double operationsPerSecond, boolean stopsWhenLost) implements Load {}
+  record Open(double operationsPerSecond, boolean stopsWhenLost, List<Period> periods)
+      implements Load {}
+
+  /** Each fork has an even share, and one caller that waits for each answer. */
+  record Paced(double operationsPerSecond, Venue.@Nullable Python python) implements Load {}
 
   /** Each client waits for its answer. */
   record Closed(int clients) implements Load {}
@@ -52,6 +59,7 @@ final class Traffic {
   private final int inFlightMax;
   private final Semaphore inFlight;
   private final Map<Database, ExecutorService> threadsByClient = new ConcurrentHashMap<>();
+  private final Map<Scenario, PythonCaller> pythonCallers = new ConcurrentHashMap<>();
   private int churned;
   private volatile boolean stopped;
 
@@ -73,6 +81,16 @@ final class Traffic {
     inFlight = new Semaphore(inFlightMax);
   }
 
+  /** What this process and its callers in Python have used so far. */
+  long cpuNanos() {
+    return Stream.concat(
+            Stream.of(ProcessHandle.current()),
+            pythonCallers.values().stream().map(PythonCaller::process))
+        .flatMap(process -> process.info().totalCpuDuration().stream())
+        .mapToLong(Duration::toNanos)
+        .sum();
+  }
+
   /** Whether the current period was given up. */
   boolean isStopped() {
     return stopped;
@@ -92,6 +110,37 @@ final class Traffic {
    * @return the tally of all processes
    */
   Tally run(Load load, double warmupSeconds, double seconds, Consumer<Tally> beside) {
+    try {
+      if (load instanceof Paced paced && paced.python != null) {
+        startPythonCallers(paced.python);
+      }
+      return runPeriod(load, warmupSeconds, seconds, beside);
+    } finally {
+      pythonCallers.values().forEach(PythonCaller::close);
+      pythonCallers.clear();
+    }
+  }
+
+  private void startPythonCallers(Venue.Python python) {
+    Tasks.forEach(
+        ownForks(),
+        Runtime.getRuntime().availableProcessors(),
+        fork -> pythonCallers.put(fork, new PythonCaller(python, workload, fork.branch())));
+  }
+
+  private List<Scenario> ownForks() {
+    List<Scenario> forks = scenarios.forks();
+    int clients =
+        workload.dealsOutClients(team.size())
+            ? requireNonNullElse(workload.separateClients(), 1)
+            : forks.size();
+    return IntStream.range(0, forks.size())
+        .filter(fork -> team.owns(fork % clients))
+        .mapToObj(forks::get)
+        .toList();
+  }
+
+  private Tally runPeriod(Load load, double warmupSeconds, double seconds, Consumer<Tally> beside) {
     team.meet("start");
     stopped = false;
     long from = System.nanoTime() + (long) (warmupSeconds * 1e9);
@@ -103,6 +152,7 @@ final class Traffic {
     List<Runnable> tasks = new ArrayList<>();
     switch (load) {
       case Open open -> addDrivers(tasks, open, tally);
+      case Paced paced -> addPacedCallers(tasks, paced.operationsPerSecond, tally);
       case Closed closed -> addClients(tasks, closed.clients, tally);
     }
     Draws churnDraws = newDraws();
@@ -120,14 +170,57 @@ final class Traffic {
   private void addClients(List<Runnable> tasks, int clients, Tally tally) {
     for (int client = team.part(); client < clients; client += team.size()) {
       Draws draws = newDraws();
-      Operations operations = operations(draws, tally, Calls.BLOCKING);
+      Operations operations = operations(draws, tally, new JavaCaller(workload, Calls.BLOCKING));
       Runnable loop =
           () -> {
             for (long now; (now = System.nanoTime()) < tally.to(); ) {
               operations.start(draws.scenario(), now).join();
             }
           };
-      tasks.add(clients <= OWN_THREADS_MAX ? onOwnThread("bench-caller", loop) : loop);
+      tasks.add(asOneOf(clients, loop));
+    }
+  }
+
+  private void addPacedCallers(List<Runnable> tasks, double rate, Tally tally) {
+    List<Scenario> forks = ownForks();
+    for (Scenario fork : forks) {
+      Draws draws = newDraws();
+      Caller python = pythonCallers.get(fork);
+      Operations operations =
+          operations(
+              draws, tally, python != null ? python : new JavaCaller(workload, Calls.BLOCKING));
+      var pace = new Pace(tally, rate / scenarios.forks().size(), draws.random().nextDouble());
+      Runnable loop =
+          () -> {
+            Ramp ramp = new Ramp(workload, tally);
+            for (long now; (now = System.nanoTime()) < tally.to(); ) {
+              long due = pace.next(now, ramp.shareAt(now));
+              Tasks.sleepUntil(Math.min(due, tally.to()));
+              if (due < tally.to()
+                  && operations.start(draws.mainOr(fork), System.nanoTime()).join()) {
+                pace.answered();
+              }
+            }
+            pace.judge();
+          };
+      tasks.add(asOneOf(forks.size(), loop));
+    }
+  }
+
+  private static Runnable asOneOf(int callers, Runnable loop) {
+    return callers <= OWN_THREADS_MAX ? onOwnThread("bench-caller", loop) : loop;
+  }
+
+  /** The rise of the load at the start of the warm-up. */
+  private record Ramp(long began, double nanos) {
+    Ramp(Workload workload, Tally tally) {
+      this(
+          System.nanoTime(),
+          Math.min(workload.rampSeconds() * 1e9, tally.from() - System.nanoTime()));
+    }
+
+    double shareAt(long time) {
+      return time - began >= nanos ? 1 : Math.max(RAMP_START, (time - began) / nanos);
     }
   }
 
@@ -138,31 +231,26 @@ final class Traffic {
     for (int i = 0; i < drivers; i++) {
       Draws draws = newDraws();
       // On a thread of its own: a driver that is behind never gives way to virtual threads.
-      tasks.add(onOwnThread("bench-driver", () -> drive(draws, rate / drivers, tally)));
+      tasks.add(
+          onOwnThread("bench-driver", () -> drive(draws, rate / drivers, load.periods, tally)));
     }
     if (load.stopsWhenLost) {
       tasks.add(() -> stopWhenLost(rate, tally));
     }
   }
 
-  private static Runnable onOwnThread(String name, Runnable task) {
-    return () ->
-        CompletableFuture.runAsync(task, Thread.ofPlatform().name(name).daemon()::start).join();
-  }
-
-  private void drive(Draws draws, double rate, Tally tally) {
+  private void drive(Draws draws, double rate, List<Period> periods, Tally tally) {
     Calls calls = workload.blocking() ? Calls.blockingOn(this::threadsOf) : Calls.PIPELINED;
-    Operations operations = operations(draws, tally, calls);
+    Operations operations = operations(draws, tally, new JavaCaller(workload, calls));
+    var ramp = new Ramp(workload, tally);
     long now = System.nanoTime();
-    long began = now;
-    double rampNanos = Math.min(workload.rampSeconds() * 1e9, tally.from() - began);
     // A scenario's client is in one generator. So each draws from the whole load, and keeps its
     // own.
     boolean dealt = workload.dealsOutClients(team.size());
     int clients = requireNonNullElse(workload.separateClients(), 1);
     double drawn = dealt ? rate * team.size() : rate;
     for (long due = now; !stopped; ) {
-      double share = due - began >= rampNanos ? 1 : Math.max(RAMP_START, (due - began) / rampNanos);
+      double share = ramp.shareAt(due) * Period.loadFactor(periods, due - tally.from());
       due += (long) (draws.random().nextExponential() * 1e9 / (share * drawn));
       if (due >= tally.to()) {
         return;
@@ -238,7 +326,7 @@ final class Traffic {
       var fork = new Scenario(List.of(scenarios.main().branch().fork(name)));
       tally.answered(Kind.FORK, due, System.nanoTime());
       var edits = new WeakEdits(workload, basin, team, draws);
-      Patience.commit(fork.branch(), tx -> edits.addTo(tx, fork));
+      Patience.commit(fork.branch(), tx -> edits.addTo(Edits.of(tx), fork));
       Tasks.sleep(CHURN_LIFE);
       Patience.delete(database, name);
     } catch (RuntimeException e) {
@@ -251,8 +339,8 @@ final class Traffic {
     return new Draws(workload, scenarios, seeds.split());
   }
 
-  private Operations operations(Draws draws, Tally tally, Calls calls) {
+  private Operations operations(Draws draws, Tally tally, Caller caller) {
     var edits = new WeakEdits(workload, basin, team, draws);
-    return new Operations(workload, draws, edits, audit, tally, calls);
+    return new Operations(workload, draws, edits, audit, tally, caller);
   }
 }

@@ -68,13 +68,13 @@ final class WeakEdits {
   }
 
   /** Adds one commit's edits, and returns their traces. No other overwrites the last. */
-  List<Trace> addTo(Transaction tx, Scenario scenario) {
+  List<Trace> addTo(Edits tx, Scenario scenario) {
     return Stream.generate(() -> addOne(tx, scenario))
         .limit(workload.weakEdit().editsPerCommit())
         .toList();
   }
 
-  private Trace addOne(Transaction tx, Scenario scenario) {
+  private Trace addOne(Edits tx, Scenario scenario) {
     return switch (draws.weighted(weights)) {
       case 0 -> setProps(tx, scenario);
       case 1 -> addLink(tx, scenario);
@@ -84,7 +84,7 @@ final class WeakEdits {
     };
   }
 
-  private Trace setProps(Transaction tx, Scenario scenario) {
+  private Trace setProps(Edits tx, Scenario scenario) {
     int entity = draws.entity();
     String id = Basin.id(entity);
     String[] names = basin.measures();
@@ -111,7 +111,7 @@ final class WeakEdits {
         });
   }
 
-  private Trace addLink(Transaction tx, Scenario scenario) {
+  private Trace addLink(Edits tx, Scenario scenario) {
     int drawn = draws.entity();
     boolean hasRoom = hasRoom(scenario, drawn);
     AddedLinks.Link surplus = hasRoom ? null : scenario.addedLinks().take(drawn);
@@ -149,7 +149,7 @@ final class WeakEdits {
   }
 
   /** Removes a cross link or an added one, never the tree's, so nothing becomes unreachable. */
-  private Trace removeLink(Transaction tx, Scenario scenario) {
+  private Trace removeLink(Edits tx, Scenario scenario) {
     Trace removed = removeCrossLink(tx, scenario, draws::entity, DRAWS_FOR_A_LINK);
     if (removed != null) {
       return removed;
@@ -163,7 +163,7 @@ final class WeakEdits {
   }
 
   private @Nullable Trace removeCrossLink(
-      Transaction tx, Scenario scenario, IntSupplier entities, int tries) {
+      Edits tx, Scenario scenario, IntSupplier entities, int tries) {
     for (int i = 0; i < tries; i++) {
       int entity = entities.getAsInt();
       int[] targets = basin.crossLinks(entity);
@@ -186,14 +186,14 @@ final class WeakEdits {
     return stamp -> scenario.removed(new Scenario.CrossLink(entity, key));
   }
 
-  private Trace createEntity(Transaction tx, Scenario scenario) {
+  private Trace createEntity(Edits tx, Scenario scenario) {
     int drawn = draws.entity();
     String source = Basin.id(hasRoom(scenario, drawn) ? drawn : anyWithRoom(scenario));
     // Not from the seed: a second run on the same cluster must not meet the first one's ids.
     String id = "n" + Long.toHexString(ThreadLocalRandom.current().nextLong());
     ByteString content = Basin.content(workload.weakEdit().newContentBytes(), random);
     tx.create(id, Basin.ENTITY_TYPE, basin.props(random), content);
-    tx.link(source, ADDED_LINK, id, "0", Map.of());
+    tx.link(source, ADDED_LINK, id, "0");
     return new Trace(
         "a new entity",
         reader -> hasContent(reader, id, content) && reader.linksTo(id).count() == 1,
@@ -205,7 +205,7 @@ final class WeakEdits {
         });
   }
 
-  private Trace replaceContent(Transaction tx) {
+  private Trace replaceContent(Edits tx) {
     String id = Basin.id(draws.entity());
     ByteString content = Basin.content(workload.graph().contentBytes(), random);
     tx.setContent(id, content);
@@ -217,7 +217,7 @@ final class WeakEdits {
         stamp -> {});
   }
 
-  private static Trace unlink(Transaction tx, Scenario scenario, AddedLinks.Link link) {
+  private static Trace unlink(Edits tx, Scenario scenario, AddedLinks.Link link) {
     return unlink(
         tx,
         link.source(),
@@ -228,7 +228,7 @@ final class WeakEdits {
   }
 
   private static Trace unlink(
-      Transaction tx, int source, String type, int target, String key, LongConsumer book) {
+      Edits tx, int source, String type, int target, String key, LongConsumer book) {
     tx.unlink(Basin.id(source), type, Basin.id(target), key);
     return new Trace(
         "a link's removal",

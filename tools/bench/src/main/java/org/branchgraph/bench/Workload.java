@@ -24,6 +24,7 @@ public record Workload(
     @Omissible @Nullable Integer clients,
     @Omissible @Nullable Integer separateClients,
     @Omissible boolean blocking,
+    @Omissible boolean paced,
     @Omissible @Nullable Double cacheShare,
     @Omissible @Nullable Double killNodeAtSecond,
     @Omissible double rampSeconds,
@@ -59,6 +60,11 @@ public record Workload(
     if (clients != null) {
       within("clients", clients, 1, 10_000);
       require(commitsPerSecond == null, "set clients or commits_per_second, not both");
+    }
+    if (paced) {
+      require(commitsPerSecond != null, "paced needs commits_per_second");
+      require(branches.count > 0, "paced needs forks; set branches.count");
+      require(branches.zipf == 0, "paced gives each fork an even share; set branches.zipf to 0");
     }
     if (separateClients != null) {
       within("separate_clients", separateClients, 1, 10_000);

@@ -40,6 +40,7 @@ class WorkloadFileTest {
     "graph.entities, many, graph.entities must be set to a number",
     "graph.depth, 999999, graph.depth must be from 1 to 198000",
     "seconds, null, seconds must be given",
+    "paced, true, paced needs commits_per_second",
     "gc, 1, gc must be true or false",
     "strong.writes, 5, strong.writes must be from 0 to 4",
     "branches.count, 0, main_share must be 1",

@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.branchgraph.bench.Bench;
+import org.branchgraph.bench.Period;
 import org.branchgraph.bench.Progress;
 import org.branchgraph.bench.Result;
 import org.branchgraph.bench.Scratch;
@@ -107,6 +108,21 @@ final class BenchCommand implements Callable<Integer> {
       description = "Keep the figures so far in this file, as JSON.")
   private @Nullable Path out;
 
+  @Option(
+      names = "--disturb",
+      paramLabel = "KIND[=SECONDS]",
+      split = ",",
+      description =
+          "Measure a period for each in turn: none, stalls, limp, slow-disk, packet-loss, freeze,"
+              + " kill, restart, power-cut, cold-start, overload or sweep.")
+  private List<String> disturbances = new ArrayList<>();
+
+  @Option(
+      names = "--python",
+      paramLabel = "PROGRAM",
+      description = "Run each caller of a paced workload in a process of this Python.")
+  private @Nullable String python;
+
   private final class Reporter implements Progress {
     @Override
     public void accept(String line) {
@@ -121,17 +137,22 @@ final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Workload workload = WorkloadFile.read(file, overrides);
+    List<Period> periods = disturbances.stream().map(Period::parse).toList();
+    Workload workload = WorkloadFile.read(file, overridesFor(periods));
     refuseContradictions(workload);
+    periods.forEach(period -> period.requireFits(workload));
+    if (periods.stream().anyMatch(Period::strikesNodes)) {
+      requireNodesToStrike();
+    }
     save(Map.of());
     Result result;
     try (var scratch = new Scratch(port)) {
-      Venue venue = prepare(workload, scratch);
+      Venue venue = prepare(workload, periods, scratch);
       result =
           Trouble.keepingLogs(
               scratch,
               output,
-              () -> Bench.run(workload, venue, new Reporter()),
+              () -> Bench.run(workload, periods, venue, new Reporter()),
               r -> r.problems().isEmpty());
     }
     Map<String, Object> figures =
@@ -139,6 +160,39 @@ final class BenchCommand implements Callable<Integer> {
     save(figures);
     output.result(figures, asText(figures, ""));
     return result.problems().isEmpty() ? 0 : 1;
+  }
+
+  private Map<String, String> overridesFor(List<Period> periods) {
+    if (periods.isEmpty()) {
+      return overrides;
+    }
+    if (overrides.containsKey("seconds")) {
+      throw new UsageException("--disturb sets the seconds; write them there, as in none=60");
+    }
+    Map<String, String> all = new LinkedHashMap<>(overrides);
+    all.put("seconds", Long.toString(periods.stream().mapToLong(Period::seconds).sum()));
+    all.put("fine_timeline", "true");
+    return all;
+  }
+
+  private void requireNodesToStrike() {
+    int count = Objects.requireNonNullElse(nodes, 3);
+    if (config != null) {
+      count =
+          LocalCluster.specOf(folderOf(config))
+              .filter(spec -> spec.site() == null)
+              .map(ClusterSpec::nodes)
+              .orElse(0);
+    }
+    if (count < 3 || (config != null && !config.endsWith("client.json")) || parts != 1) {
+      throw new UsageException(
+          "only a local cluster of 3 nodes or more can be disturbed, by one generator:"
+              + " a fresh one, or with --config the client.json in the folder that `up` made");
+    }
+  }
+
+  private static Path folderOf(Path config) {
+    return config.toAbsolutePath().resolveSibling(".");
   }
 
   private void save(Map<String, Object> figures) {
@@ -170,13 +224,16 @@ final class BenchCommand implements Callable<Integer> {
     if (workload.killNodeAtSecond() != null && nodes != null && nodes < 3) {
       throw new UsageException("kill_node_at_second needs at least 3 nodes");
     }
+    if (python != null && !workload.paced()) {
+      throw new UsageException("--python is for a workload that sets paced");
+    }
     if (part < 0 || part >= parts || (parts > 1 && run == null)) {
       throw new UsageException(
           "give each process --run NAME, --parts N and a --part from 0 to N-1");
     }
   }
 
-  private Venue prepare(Workload workload, Scratch scratch) {
+  private Venue prepare(Workload workload, List<Period> periods, Scratch scratch) {
     List<String> tls = noTls ? List.of() : List.of("--tls");
     ClusterSpec spec = ClusterSpec.defaults().withCores(serverCores).withNodeOptions(tls);
     List<ClusterSpec> specs = new ArrayList<>();
@@ -187,7 +244,8 @@ final class BenchCommand implements Callable<Integer> {
               .withJvmOptions(jvmOptions)
               .withNodeOptions(
                   Stream.concat(tls.stream(), workload.nodeOptions(count).stream()).toList());
-      specs.add(workload.gc() ? tested.withRetention(Venue.RETENTION) : tested);
+      boolean collects = workload.gc() || periods.stream().anyMatch(Period::sweeps);
+      specs.add(collects ? tested.withRetention(Venue.RETENTION) : tested);
     }
     boolean ownPartner = workload.sync() && partner == null && part == 0;
     if (ownPartner) {
@@ -201,7 +259,8 @@ final class BenchCommand implements Callable<Integer> {
     if (clientCores != null) {
       Tools.pinThisProcess(clientCores);
     }
-    Config tested = Config.load(config != null ? config : started.getFirst().clientConfig());
+    Path clientJson = config != null ? config : started.getFirst().clientConfig();
+    Config tested = Config.load(clientJson);
     Path mirror = ownPartner ? started.getLast().clientConfig() : partner;
     return new Venue(
         tested.withStreams(
@@ -209,11 +268,15 @@ final class BenchCommand implements Callable<Integer> {
                 ? streams
                 : Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4)),
         config == null ? started.getFirst() : null,
+        periods.stream().anyMatch(Period::strikesNodes)
+            ? LocalCluster.open(folderOf(clientJson))
+            : null,
         mirror == null ? null : Config.load(mirror),
         run != null ? run : "bench" + Integer.toHexString(ThreadLocalRandom.current().nextInt()),
         part,
         parts,
-        loaded);
+        loaded,
+        python == null ? null : new Venue.Python(python, clientJson));
   }
 
   private static String asText(Map<?, ?> figures, String indent) {
@@ -222,6 +285,8 @@ final class BenchCommand implements Callable<Integer> {
         (name, value) -> {
           if (value instanceof Map<?, ?> group && indent.isEmpty()) {
             text.append(name).append('\n').append(asText(group, "  "));
+          } else if (name.equals("periods") && value instanceof List<?> periods) {
+            periods.forEach(one -> text.append("period\n").append(asText((Map<?, ?>) one, "  ")));
           } else if (!name.toString().endsWith("timeline")) {
             text.append("%-28s %s%n".formatted(indent + name, value));
           }

@@ -25,6 +25,8 @@ import org.branchgraph.local.LocalCluster;
 import org.branchgraph.local.Ports;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs tiny workloads on real nodes. */
 class BenchTest {
@@ -164,6 +166,53 @@ class BenchTest {
   }
 
   @Test
+  void eachPeriodStrikesARunningClusterAndLeavesItWhole() {
+    var spec =
+        ClusterSpec.defaults().withPort(Ports.freeFor(3)).withJvmOptions(List.of("-Dits=own"));
+    try (var cluster = LocalCluster.temporary(spec)) {
+      Cli run = disturb(cluster, "limp=5,restart=5,kill=5");
+      assertThat(run.exitCode()).as(run.err() + run.out()).isZero();
+      JsonNode periods = run.document().get("periods");
+      assertThat(periods.findValuesAsText("from_second")).containsExactly("0", "5", "10");
+      assertThat(periods.findValuesAsText("node")).hasSize(3);
+      assertThat(periods.findValues("errors").stream().mapToInt(JsonNode::asInt).sum())
+          .isEqualTo(run.document().get("errors").asInt());
+      assertThat(cluster.nodes())
+          .allSatisfy(node -> assertThat(node.command().command()).contains("-Dits=own"));
+    }
+  }
+
+  @Test
+  void eachForkGetsOneCallerThatNeverOutrunsItsPace() {
+    List<Object> arguments = new ArrayList<>(List.of("bench", "../../workloads/paced-night.json"));
+    TINY.forEach(field -> arguments.add("--set=" + field));
+    Stream.of("commits_per_second=60", "separate_clients=6", "gc=false", "ramp_seconds=0")
+        .forEach(field -> arguments.add("--set=" + field));
+    JsonNode result = Cli.json(arguments.toArray());
+    assertThat(result.get("scenarios_on_pace_share").asDouble()).isBetween(0.0, 1.0);
+    assertThat(result.get("edits_stored").asInt()).isPositive();
+    int calls = result.findValues("count").stream().mapToInt(JsonNode::asInt).sum();
+    // 119 operations a second, one more for each caller from the warm-up, and the timed forks.
+    assertThat(calls).isLessThanOrEqualTo(3 * 119 + 2 * 6 + 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--disturb=frieze, there is no disturbance 'frieze'",
+    "--disturb=limp=2, seconds from 5 on",
+    "--disturb=limp --set=seconds=9, --disturb sets the seconds",
+    "--disturb=kill --nodes=1, 3 nodes or more",
+    "--disturb=kill --config=elsewhere/client.json, only a local cluster",
+    "--disturb=overload --set=paced=true --set=branches.zipf=0, needs an offered load",
+    "--python=python3, sets paced"
+  })
+  void refusesWhatItCannotMeasureBeforeStartingAnything(String options, String message) {
+    Cli run = Cli.run((Object[]) ("bench ../../workloads/noisy-night.json " + options).split(" "));
+    assertThat(run.exitCode()).isNotZero();
+    assertThat(run.err()).contains(message).doesNotContain("Starting");
+  }
+
+  @Test
   void aLoadGivesTheBranchItsRetentionBack() {
     var spec = ClusterSpec.defaults().withNodes(1).withPort(Ports.freeFor(1)).withRetention("10s");
     try (var cluster = LocalCluster.temporary(spec);
@@ -187,6 +236,17 @@ class BenchTest {
 
   private static void addToEveryAmount(Transaction tx) {
     IntStream.range(0, 990).forEach(entity -> tx.add("r" + entity, Map.of("amount", 1)));
+  }
+
+  private static Cli disturb(LocalCluster cluster, String periods) {
+    List<Object> arguments =
+        new ArrayList<>(List.of("bench", "../../workloads/mix.json", "--json"));
+    arguments.addAll(List.of("--config", cluster.clientConfig(), "--disturb", periods));
+    arguments.add("--set=commits_per_second=50");
+    TINY.stream()
+        .filter(field -> !field.startsWith("seconds="))
+        .forEach(field -> arguments.add("--set=" + field));
+    return Cli.run(arguments.toArray());
   }
 
   private static Cli bench(LocalCluster cluster, String... options) {

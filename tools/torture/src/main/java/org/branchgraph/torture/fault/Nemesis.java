@@ -22,6 +22,7 @@ import org.branchgraph.api.NodeStatus;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.api.SplitRequest;
 import org.branchgraph.api.StatusQuery;
+import org.branchgraph.bench.Firewall;
 import org.branchgraph.bench.Mirrors;
 import org.branchgraph.bench.Patience;
 import org.branchgraph.bench.Tasks;
