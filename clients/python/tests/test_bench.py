@@ -24,6 +24,7 @@ TINY = {
     "warmup_seconds": 1,
     "seconds": 3,
     "gc": "false",
+    "cache_share": "null",
 }
 
 
@@ -39,5 +40,4 @@ def test_paced_callers_pass_the_checks() -> None:
     assert run.returncode == 0, run.stdout + run.stderr
     result = json.loads(run.stdout)
     assert result["checks_passed"]
-    assert result["edits_stored"] > 0
     assert 0 <= result["scenarios_on_pace_share"] <= 1

@@ -185,6 +185,10 @@ final class Measurement {
                         () -> probeMachine(traffic, counted),
                         () -> disturb(schedule, counted))));
     progress.accept("Measured " + verdict(tally.perSecond(Sum.ANSWERED), tally));
+    LocalCluster disturbed = venue.disturbed();
+    if (disturbed != null) {
+      findings.attempt("the recovery", () -> disturbed.awaitHealthy(RECOVERY_TIME));
+    }
     if (tally.count(Tally.Kind.FORK) == 0 && team.isFirst()) {
       findings.attempt("forks", () -> timeQuietForks(scenarios, tally));
     }
@@ -295,10 +299,6 @@ final class Measurement {
   }
 
   private void check(Scenarios scenarios, Audit audit) {
-    LocalCluster disturbed = venue.disturbed();
-    if (disturbed != null) {
-      findings.attempt("the recovery", () -> disturbed.awaitHealthy(RECOVERY_TIME));
-    }
     progress.accept("Checking the answers");
     result.add("edits_read_back", team.sum("edits", findings.count("the samples", audit::finish)));
     progress.accept("Checking the amounts");

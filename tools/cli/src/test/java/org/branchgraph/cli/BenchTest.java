@@ -186,14 +186,14 @@ class BenchTest {
   void eachForkGetsOneCallerThatNeverOutrunsItsPace() {
     List<Object> arguments = new ArrayList<>(List.of("bench", "../../workloads/paced-night.json"));
     TINY.forEach(field -> arguments.add("--set=" + field));
-    Stream.of("commits_per_second=60", "separate_clients=6", "gc=false", "ramp_seconds=0")
+    Stream.of("commits_per_second=60", "separate_clients=6", "gc=false", "ramp_seconds=0", "cache_share=null", "mix.weak_read=0")
         .forEach(field -> arguments.add("--set=" + field));
     JsonNode result = Cli.json(arguments.toArray());
     assertThat(result.get("scenarios_on_pace_share").asDouble()).isBetween(0.0, 1.0);
     assertThat(result.get("edits_stored").asInt()).isPositive();
     int calls = result.findValues("count").stream().mapToInt(JsonNode::asInt).sum();
-    // 119 operations a second, one more for each caller from the warm-up, and the timed forks.
-    assertThat(calls).isLessThanOrEqualTo(3 * 119 + 2 * 6 + 20);
+    // 60 operations a second, one more for each caller from the warm-up, and the timed forks.
+    assertThat(calls).isLessThanOrEqualTo(3 * 60 + 2 * 6 + 20);
   }
 
   @ParameterizedTest
