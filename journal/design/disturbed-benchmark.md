@@ -79,7 +79,9 @@ parts work, and their timings mean nothing. **There are no figures yet for `nois
   In an earlier run, restarted nodes still had that release's class path.
 - On one node of this build, `sweep` took all of the garbage, which was a quarter of `main`, within its period.
 - Four callers in Python passed the checks.
-- `restart`, `power-cut` and `cold-start` struck in that earlier run, but it ended without figures, for the second reason below.
+- `BenchTest` runs `limp`, `restart` and `kill` on this build. Its first run failed, since the forks after the mix were timed while two nodes of three were
+  still starting. The benchmark now waits for the cluster's recovery first.
+- `power-cut` and `cold-start` struck in the earlier run on 0.4.1, but it ended without figures, for the second reason below.
 
 These runs found two old faults of the benchmark itself.
 
