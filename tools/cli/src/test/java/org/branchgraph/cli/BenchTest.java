@@ -186,7 +186,13 @@ class BenchTest {
   void eachForkGetsOneCallerThatNeverOutrunsItsPace() {
     List<Object> arguments = new ArrayList<>(List.of("bench", "../../workloads/paced-night.json"));
     TINY.forEach(field -> arguments.add("--set=" + field));
-    Stream.of("commits_per_second=60", "separate_clients=6", "gc=false", "ramp_seconds=0", "cache_share=null", "mix.weak_read=0")
+    Stream.of(
+            "commits_per_second=60",
+            "separate_clients=6",
+            "gc=false",
+            "ramp_seconds=0",
+            "cache_share=null",
+            "mix.weak_read=0")
         .forEach(field -> arguments.add("--set=" + field));
     JsonNode result = Cli.json(arguments.toArray());
     assertThat(result.get("scenarios_on_pace_share").asDouble()).isBetween(0.0, 1.0);
