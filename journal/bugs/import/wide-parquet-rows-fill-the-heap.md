@@ -16,8 +16,10 @@
 | Hardwood 1.1.0 | Still out of memory in 512 MiB |
 | 1.1.0 with its internal property for the batch size at 256 | 157 MiB live, and 2 µs more for each narrow row in one run. But that release refuses both files of fastparquet's that were tried, over 8 bytes left after a page's values. The project's tests passed, since all their fixtures are pyarrow's |
 
-**What is left.** One row group of a wanted column that is larger than the heap. Take 1.1's property once the library reads fastparquet's files again.
+**Refused.** A group whose first batch takes over half of the heap, by the sizes in the footer. One of 343 MiB failed in 620 MiB and was read in 720 MiB with G1. With import's own collector it failed in 720 MiB and was read in 1,000 MiB. A lower limit would refuse files that load. The library's batches have at least 16,384 rows, and its reader of rows has no setting for that.
+
+**What is left.** Such a group cannot be loaded, and one a little below the limit, or one whose dictionary hides its size, still runs out of memory. Take 1.1's property once the library reads fastparquet's files again.
 
 **Cost.** The library reads ahead within a row group only.
 
-**Test.** `ParquetTest.aFileOrAnIgnoredColumnMayBeLargerThanTheHeap`. `soMayARowGroup` is expected to fail.
+**Test.** `ParquetTest.aFileOrAnIgnoredColumnMayBeLargerThanTheHeap`. `aRowGroupThatCannotFitIsRefusedByName` has the refusal. `soMayARowGroup` is expected to fail.

@@ -5,6 +5,8 @@ import static org.branchgraph.files.BadValue.quote;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
@@ -25,6 +27,8 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.temporal.Temporal;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,6 +57,11 @@ final class ParquetFile implements Table {
   /** The library puts up to 524,288 rows in a batch, as if each text or geometry had 16 bytes. */
   private static final long BYTES_PER_READER_MAX = 32 << 20;
 
+  // By that estimate a batch has so many bytes, but no fewer rows than this.
+  private static final long BATCH_BYTES = 6 << 20;
+  private static final long BATCH_ROWS_MIN = 16_384;
+  private static final long ESTIMATED_VALUE_BYTES = 16;
+
   static {
     LIBRARY_LOG.setLevel(java.util.logging.Level.WARNING);
   }
@@ -75,6 +84,7 @@ final class ParquetFile implements Table {
       Header header = guarded(() -> header(parquet));
       header.notes().forEach(notes);
       columns = header.columns();
+      groups(parquet).forEach(this::requireRoomFor);
       long count = 0;
       for (RowReaderBuilder stretch : stretches(parquet)) {
         try (RowReader reader = guarded(stretch::build)) {
@@ -120,6 +130,29 @@ final class ParquetFile implements Table {
       }
     }
     return stretches;
+  }
+
+  /** The library needs twice a batch's size to fill it, and would end the process. */
+  private void requireRoomFor(RowGroup group) {
+    List<ColumnMetaData> wanted =
+        group.columns().stream()
+            .map(ColumnChunk::metaData)
+            .filter(column -> !unread.contains(column.pathInSchema().elements().getFirst()))
+            .toList();
+    long bytes = wanted.stream().mapToLong(ColumnMetaData::totalUncompressedSize).sum();
+    double batchRows =
+        Math.max(BATCH_ROWS_MIN, BATCH_BYTES / ESTIMATED_VALUE_BYTES / Math.max(1, wanted.size()));
+    long heap = Runtime.getRuntime().maxMemory();
+    if (2 * bytes * Math.min(1, batchRows / group.numRows()) > heap) {
+      ColumnMetaData largest =
+          Collections.max(wanted, Comparator.comparingLong(ColumnMetaData::totalUncompressedSize));
+      throw new BadFileException(
+          file.path(),
+          ("a row group of %s MiB, most of all in %s, is too large for a heap of %s MiB; write smaller row groups,"
+                  + " pass --ignore-column, or put a larger -Xmx in BRANCHGRAPH_JAVA_OPTS")
+              .formatted(
+                  bytes >> 20, quote(largest.pathInSchema().elements().getFirst()), heap >> 20));
+    }
   }
 
   private RowReaderBuilder reader(ParquetFileReader parquet) {

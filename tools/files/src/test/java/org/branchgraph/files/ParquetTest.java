@@ -231,6 +231,13 @@ class ParquetTest {
     assertThat(readInSmallHeap("geometries", "")).as("the one row group").contains("30000 rows");
   }
 
+  @Test
+  void aRowGroupThatCannotFitIsRefusedByName() throws IOException {
+    assertThat(String.join("\n", readInSmallHeap("geometries", "")))
+        .contains("'geometry'", "smaller row groups")
+        .doesNotContain("OutOfMemoryError");
+  }
+
   private List<String> readInSmallHeap(String fixture, String ignored) throws IOException {
     Process reader =
         new ProcessBuilder(
