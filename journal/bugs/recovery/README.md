@@ -24,6 +24,7 @@
 | [revive-reports-its-plan](revive-reports-its-plan.md) | `revive` said that a shard could not be revived, and revived it |
 | [revived-catalog-forgets-a-run](revived-catalog-forgets-a-run.md) | A partner's revived catalog forgot a run, whose records then showed in the mirror |
 | [revived-only-copy](revived-only-copy.md) | A revived shard passed for one with all its replicas |
+| [revival-waits-for-the-clock](revival-waits-for-the-clock.md) | `revive` asked for a clock that was waiting for the lost nodes |
 | [revived-shard-misses-the-version](revived-shard-misses-the-version.md) | A revived shard kept the cluster's former version for good |
 | [revoked-admin-revives](revoked-admin-revives.md) | A revoked admin could still revive shards and accept branches |
 | [rival-revivals](rival-revivals.md) | A second revival that missed the first mixes two histories |

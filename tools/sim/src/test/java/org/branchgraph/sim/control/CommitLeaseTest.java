@@ -177,6 +177,27 @@ class CommitLeaseTest {
         });
   }
 
+  /** The clock starts only with a majority of five nodes, and the lost ones count until then. */
+  @Test
+  void norForTheClockOfTheFewNodesThatHaveStartedAgain() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = Outages.filled(world, 5);
+          List<SimNode> lost = new ArrayList<>(Outages.offTheCatalog(cluster));
+          List<SimNode> members = Outages.onTheCatalog(cluster);
+          lost.add(members.getLast());
+          cluster.nodes().forEach(node -> node.host().store().flush());
+          cluster.nodes().forEach(SimNode::crash);
+          members.subList(0, 2).forEach(SimNode::start);
+          world.sleep(10_000);
+
+          Admin admin = new Admin(cluster.client(members.getFirst()).withTimeout(5000));
+          assertThat(admin.reviveIfDue(lost).getRevivalsList())
+              .anyMatch(each -> each.getObstacle().isEmpty());
+        });
+  }
+
   @Test
   void aNodeThatReachesTheCatalogAgainMakesTheWaitBeginAnew() {
     Seeds.run(

@@ -74,18 +74,24 @@ public final class LeaseStops {
         .toList();
   }
 
-  /** A row is stamped in a second change, since the first may take effect at any later time. */
   void stop(Collection<String> nodes, Deadline deadline) {
     if (!areInForce() || nodes.stream().allMatch(node -> isStamped(catalog.view(), node))) {
       return;
     }
-    clock.requireAgreed();
     catalog.change(
         deadline,
         update ->
             nodes.stream()
                 .filter(node -> update.get(TABLE, node) == null)
                 .forEach(node -> update.put(TABLE, node, LeaseStop.getDefaultInstance())));
+    // The clock may be waiting for those very nodes, and ones that are not running need no stamp.
+    if (clock.isAgreed()) {
+      stamp(nodes, deadline);
+    }
+  }
+
+  /** In a second change, since the first may take effect at any later time. */
+  private void stamp(Collection<String> nodes, Deadline deadline) {
     catalog.change(
         deadline,
         update -> {
