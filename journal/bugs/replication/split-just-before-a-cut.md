@@ -19,8 +19,10 @@ A node without a replica of the child could still not find it, and commits on th
 
 Whatever goes by the catalog's copy instead is as safe as before: to it, a child that takes commits before it is listed looks like a listed one that its copy has missed.
 
-**Cost.** One more read of a field for each use of the map. No message or format is new, so it does not wait for a cluster version.
+**Third fix.** A node whose copy lacked even the order, and that held no replica of the child, still refused. Beyond the first 32 nodes a copy trails by 0.3 s or more, so there that was the likely case. The router now notes which shards have said that they were split. If nothing else explains that, it asks their nodes for the first shard that begins inside the parent's row. A child is born on its parent's nodes, and cannot move without the catalog. A parent that was split twice takes two rounds.
 
-**What is left.** A node whose copy lacks even the order, and that holds no replica of the child, refuses as before. Beyond the first 32 nodes a copy trails by 0.3 s or more, so there that is likely. If such a node leads another participant, and the gateway dies before the child has its prepare, that prepare waits for the catalog. The same holds for any shard that a node's copy lacks.
+**Cost.** One more read of a field for each use of the map. Only the third fix has a new call, which waits for cluster version 3, and is made only while the catalog is out of reach.
+
+**What is left.** If a node whose copy lacks the order leads another participant, and the gateway dies in mid-commit, that prepare keeps its locks until the catalog is back. It names the child only by its id, so the node has no parent to ask. `UnlistedSplitTest.soDoesOneWhoseLeaderHasNotHeardOfThePlanToSplit` is marked for that.
 
 **Test.** `PartitionReadsTest.aNodeThatIsCutOffReadsAShardWhoseSplitItsCatalogHasMissed`, and `UnlistedSplitTest`.

@@ -187,7 +187,7 @@ public final class StagedCommit implements AutoCloseable {
 
   private ReplicaStatus tell(Shard shard, Staging.Builder staging, Deadline deadline) {
     AdminCommand adminCommand = AdminCommand.newBuilder().setStaging(staging.setId(id)).build();
-    return Router.requireUnsplit(
+    return router.requireUnsplit(
         layer,
         shard,
         router.leaderCall(shard.getId(), ShardCalls.ADMIN_COMMAND, adminCommand, deadline));

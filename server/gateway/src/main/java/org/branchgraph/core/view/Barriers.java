@@ -115,7 +115,7 @@ final class Barriers {
           lastLayers.forEach(
               (shard, layer) ->
                   statuses.add(
-                      Router.requireUnsplit(layer, shard, calls.get(statuses.size()).await())));
+                      router.requireUnsplit(layer, shard, calls.get(statuses.size()).await())));
           return statuses;
         });
   }

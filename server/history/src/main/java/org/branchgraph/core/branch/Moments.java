@@ -56,7 +56,7 @@ record Moments(Router router) {
   private List<Moment> askWithParents(
       CatalogView map, Shard shard, MomentRequest request, Deadline deadline) {
     Moment own = askShard(shard.getId(), request, deadline);
-    Router.requireUnsplit(request.getLayer(), shard, own.getStatus());
+    router.requireUnsplit(request.getLayer(), shard, own.getStatus());
     List<Moment> moments = new ArrayList<>(List.of(own));
     for (Shard child = own.getStatus().getShard();
         child.getBornAt() > request.getTime() && map.shard(child.getParent()) != null;

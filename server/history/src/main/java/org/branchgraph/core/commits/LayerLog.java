@@ -76,7 +76,7 @@ public record LayerLog(Router router) {
   private IndexedCommits ask(Shard shard, CommitsQuery query, Deadline deadline) {
     IndexedCommits answer =
         router.leaderCall(shard.getId(), CommitService.COMMITS, query, deadline);
-    Router.requireUnsplit(query.getLayer(), shard, answer.getStatus());
+    router.requireUnsplit(query.getLayer(), shard, answer.getStatus());
     return answer;
   }
 

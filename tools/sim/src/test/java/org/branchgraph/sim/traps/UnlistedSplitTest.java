@@ -1,12 +1,15 @@
 package org.branchgraph.sim.traps;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.sim.client.ClientError.codeOf;
 
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.MoveRequest;
 import org.branchgraph.api.SplitRequest;
 import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.cluster.GroupChanges;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.shard.AdminCommand;
 import org.branchgraph.core.shard.ReplicaStatus;
@@ -14,6 +17,7 @@ import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +56,29 @@ class UnlistedSplitTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"read", "commit", "scan"})
+  void soDoesOneThatHasNotEvenHeardOfThePlanToSplit(String first) {
+    Stage.play(
+        stage -> {
+          SimNode spare = addSpare(stage);
+          SimBranch main = stage.cluster.client(spare).branch(stage.main);
+          stage.cluster.starveOfCatalog(spare);
+          stage.world.sleep(3000);
+          splitAndLoseTheCatalog(stage);
+          assertThat(GroupChanges.plannedShards(spare.gateway().catalog().view())).isEmpty();
+
+          switch (first) {
+            case "read" -> assertThat(levels(stage, main.weak())).containsExactly(0L, 0L);
+            case "commit" -> write(main, stage.left);
+            default -> assertThat(main.strong().scan()).hasSize(3);
+          }
+
+          main.write(tx -> setBoth(stage, tx, 2));
+          assertThat(levels(stage, main.strong())).containsExactly(2L, 2L);
+        });
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void anotherShardSettlesACommitWithTheChildWhoseGatewayIsLost(boolean childPrepares) {
     Stage.play(
@@ -82,6 +109,44 @@ class UnlistedSplitTest {
           long level = childPrepares ? 2 : 1;
           assertThat(stage.via(1).strong().number(stage.right, "level")).isEqualTo(level);
           assertThat(levels(stage, stage.via(2).strong())).containsExactly(level, level);
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a prepare names the child only by its id, which that node's copy lacks",
+      failsWith = "the read beside the prepare")
+  void soDoesOneWhoseLeaderHasNotHeardOfThePlanToSplit() {
+    Stage.playOnce(
+        stage -> {
+          SimNode gateway = addSpare(stage);
+          SimNode unaware = addSpare(stage);
+          var move = MoveRequest.newBuilder().setShard(stage.rightShard).setFrom("n1");
+          stage
+              .cluster
+              .client()
+              .call(ClusterGrpc.getMoveReplicaMethod(), move.setTo(unaware.name()).build());
+          stage.world.await(
+              "the new leader", 60_000, () -> stage.cluster.leaderOf(stage.rightShard) == unaware);
+          stage.world.sleep(5000);
+          stage.cluster.starveOfCatalog(unaware);
+          stage.world.sleep(3000);
+          SimBranch main = stage.cluster.client(gateway).withTimeout(5000).branch(stage.main);
+          splitAndLoseTheCatalog(stage);
+          main.write(tx -> setBoth(stage, tx, 1));
+          stage.world.sleep(100);
+          int child = stage.cluster.replication().groups().stream().max(Integer::compare).get();
+          stage.drop(3, ShardCalls.COMMIT, child);
+          SimTransaction lost = main.weak();
+          setBoth(stage, lost, 2);
+          stage.attempt(lost::commit);
+          stage.world.sleep(100);
+          gateway.crash();
+          stage.world.sleep(10_000);
+
+          assertThat(codeOf(() -> stage.via(2).strong().get(stage.right)))
+              .as("the read beside the prepare")
+              .isNull();
         });
   }
 
@@ -126,7 +191,7 @@ class UnlistedSplitTest {
     // The child's row then takes long enough to commit for the catalog to be lost first.
     stage.cluster.nodes().forEach(node -> node.host().setDiskMillis(200));
     var split = SplitRequest.newBuilder().setShard(stage.leftShard).setAt(position);
-    stage.cluster.client().call(ClusterGrpc.getSplitShardMethod(), split.build());
+    stage.cluster.client(stage.node(2)).call(ClusterGrpc.getSplitShardMethod(), split.build());
     stage.world.await(
         "the child", 10_000, () -> !stage.cluster.replication().groups().equals(groups));
     for (SimNode node : stage.cluster.nodes()) {

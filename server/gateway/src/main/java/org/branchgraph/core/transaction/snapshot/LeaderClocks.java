@@ -76,7 +76,7 @@ public final class LeaderClocks {
         overdue.add(shard.getId());
         answer.onDone(unused -> overdue.remove(shard.getId()));
       } else if (answer.failure() == null) {
-        ReplicaStatus status = Router.requireUnsplit(layer, shard, answer.await());
+        ReplicaStatus status = router.requireUnsplit(layer, shard, answer.await());
         stamp =
             Math.max(
                 stamp, status.hasAcknowledged() ? status.getAcknowledged() : status.getClock());

@@ -17,9 +17,11 @@ final class Feedback {
   private final Peers peers;
   private final Members members;
   private final WaitingRoom waiting;
+  private final UnlistedShards unlisted;
   private final Int2ObjectMap<Leadership> leaderships = new Int2ObjectOpenHashMap<>();
 
-  Feedback(Lane lane, Peers peers, Members members, WaitingRoom waiting) {
+  Feedback(Lane lane, Peers peers, Members members, WaitingRoom waiting, UnlistedShards unlisted) {
+    this.unlisted = unlisted;
     this.lane = lane;
     this.peers = peers;
     this.members = members;
@@ -60,6 +62,8 @@ final class Feedback {
     }
     if (failure == null) {
       waiting.served(shard);
+    } else if (failure.kind() == WRONG_SHARD) {
+      unlisted.suspectSplitOf(shard);
     }
   }
 

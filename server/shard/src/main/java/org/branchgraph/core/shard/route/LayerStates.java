@@ -46,6 +46,6 @@ public final class LayerStates {
     AdminCommand adminCommand = AdminCommand.newBuilder().setLayer(state).build();
     ReplicaStatus told =
         router.leaderCall(shard.getId(), ShardCalls.ADMIN_COMMAND, adminCommand, deadline);
-    return Router.requireUnsplit(state.getLayer(), shard, told);
+    return router.requireUnsplit(state.getLayer(), shard, told);
   }
 }

@@ -84,10 +84,10 @@ public final class Router {
     this.catalog = catalog;
     this.peers = peers;
     lane = rpc.lane();
-    unlisted = new UnlistedShards(lane, catalog, plannedShards, this::askAnyReplica);
+    unlisted = new UnlistedShards(rpc, catalog, plannedShards, this::askAnyReplica);
     members = new Members(unlisted, peers);
     waiting = new WaitingRoom(lane, this::whyStillWaiting);
-    feedback = new Feedback(lane, peers, members, waiting);
+    feedback = new Feedback(lane, peers, members, waiting, unlisted);
     search = new LeaderSearch(rpc, catalog, peers, members, feedback, waiting);
     hedging = new Hedging(lane);
     replicaCalls = new ReplicaCalls(rpc, members, feedback, search, hedging, waiting);
@@ -154,8 +154,9 @@ public final class Router {
   }
 
   /** For {@link #routed}: the shard that answered holds all of the layer that it was taken to. */
-  public static ReplicaStatus requireUnsplit(int layer, Shard expected, ReplicaStatus status) {
+  public ReplicaStatus requireUnsplit(int layer, Shard expected, ReplicaStatus status) {
     if (status.getShard().getTo() < Math.min(expected.getTo(), Keys.firstPosition(layer + 1))) {
+      unlisted.suspectSplitOf(expected.getId());
       throw WRONG_SHARD.because("shard " + expected.getId() + " has been split");
     }
     return status;

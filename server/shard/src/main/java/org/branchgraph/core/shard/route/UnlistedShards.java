@@ -1,16 +1,23 @@
 package org.branchgraph.core.shard.route;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.net.Method;
+import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Batcher;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
@@ -22,32 +29,49 @@ import org.jspecify.annotations.Nullable;
 /**
  * The shards that have been split off, and that this node's copy of the catalog lacks. A split is
  * logged before it is listed, so a node that loses the catalog in between must find them itself:
- * among its own replicas, and by asking the children that its copy has planned.
+ * among its own replicas, by asking the children that its copy has planned, or on the nodes of the parent.
  */
 final class UnlistedShards {
+  /** Gives the first shard on the node that begins inside the given row, or else that row. */
+  private static final Method<Shard, Shard> CHILD_OF =
+      new Method<>("route.child-of", Shard.parser(), Shard.parser());
+
+  private static final long ASK_MILLIS = 700;
+
+  private final Rpc rpc;
   private final Lane lane;
   private final Catalog catalog;
   private final Function<CatalogView, List<Shard>> planned;
   private final IntFunction<Promise<ReplicaStatus>> askReplica;
   private final Batcher<Done, Done> searches;
+  private final Set<Integer> suspects = new TreeSet<>();
   private Supplier<List<Shard>> stored = List::of;
   private volatile @Nullable CatalogView found;
 
   UnlistedShards(
-      Lane lane,
+      Rpc rpc,
       Catalog catalog,
       Function<CatalogView, List<Shard>> planned,
       IntFunction<Promise<ReplicaStatus>> askReplica) {
-    this.lane = lane;
+    this.rpc = rpc;
+    lane = rpc.lane();
     this.catalog = catalog;
     this.planned = planned;
     this.askReplica = askReplica;
     searches = new Batcher<>(lane, unused -> find());
+    rpc.serve(CHILD_OF, (slot, parent) -> childOf(parent));
   }
 
   /** The supplier runs on a worker. */
   void findAmong(Supplier<List<Shard>> replicas) {
     stored = replicas;
+  }
+
+  /** The next search asks that shard's nodes. */
+  void suspectSplitOf(int shard) {
+    if (!catalog.isInReach()) {
+      suspects.add(shard);
+    }
   }
 
   /** For a caller that has met a split. Waits. */
@@ -94,11 +118,37 @@ final class UnlistedShards {
         shards.add(answer.await().getShard());
       }
     }
+    if (rowsAfterSplits(known, shards).isEmpty()) {
+      shards.addAll(askSuspects(known));
+    }
     shards.addAll(map().shards());
     CatalogView copy = catalog.view();
     List<Shard> rows = rowsAfterSplits(copy, shards);
     found = rows.isEmpty() ? null : catalog.viewWith(rows);
     return Done.DONE;
+  }
+
+  /** For a copy that lacks even the plan. A child is born on its parent's nodes. */
+  private List<Shard> askSuspects(CatalogView known) {
+    List<Promise<Shard>> answers = new ArrayList<>();
+    Deadline deadline = lane.deadline(ASK_MILLIS);
+    for (int id : suspects) {
+      if (ClusterVersion.isInForce(ClusterVersion.SINCE_0_5_0, known)
+          && known.shard(id) instanceof Shard parent) {
+        for (Member member : parent.getMembersList()) {
+          answers.add(rpc.call(member.getNode(), id, CHILD_OF, parent, deadline));
+        }
+      }
+    }
+    suspects.clear();
+    return answers.stream().filter(answer -> answer.settle() == null).map(Promise::await).toList();
+  }
+
+  private Shard childOf(Shard parent) {
+    return lane.offload(stored).await().stream()
+        .filter(shard -> parent.getFrom() < shard.getFrom() && shard.getFrom() < parent.getTo())
+        .min(Comparator.comparingLong(Shard::getFrom))
+        .orElse(parent);
   }
 
   /** Each unlisted shard takes all positions from its first on, from the one that had them. */

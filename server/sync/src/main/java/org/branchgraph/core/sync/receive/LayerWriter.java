@@ -78,7 +78,7 @@ public final class LayerWriter {
         AdminCommand.newBuilder().setRewrite(rewrite().setStage(stage)).build();
     Function<Shard, ReplicaStatus> send =
         shard ->
-            Router.requireUnsplit(
+            router.requireUnsplit(
                 layer,
                 shard,
                 router.leaderCall(shard.getId(), ShardCalls.ADMIN_COMMAND, adminCommand, deadline));
