@@ -76,6 +76,39 @@ class ReplacementTest {
         });
   }
 
+  @Test
+  void aMoveOutlastsAPowerCutOfAllMachinesOfWhichAnyOneNeverReturns() {
+    Seeds.run(
+        12,
+        world -> {
+          Move move = new Move(world, ClusterVersion.SPOKEN);
+          if (world.chance(0.5)) {
+            move.stopAtJointVoters();
+          } else {
+            move.members().forEach(node -> node.host().setDiskMillis(world.random().nextLong(60)));
+            move.begin();
+            move.watchVoters(world.random().nextLong(400));
+          }
+          move.setLevel(2);
+          SimCluster cluster = move.cluster;
+          SimNode gone = world.pick(world.chance(0.7) ? move.members() : cluster.nodes());
+          cluster.nodes().forEach(SimNode::cutPower);
+          cluster.replication().releaseAll();
+          cluster.nodes().stream().filter(node -> node != gone).forEach(SimNode::start);
+          world.sleep(30_000);
+
+          if (cluster.waitsFor(gone)) {
+            cluster.declareLostAndAccept(gone);
+          }
+
+          long level = move.main.read(tx -> tx.number("gauge", "level"));
+          assertThat(level).isEqualTo(2);
+          move.setLevel(3);
+          cluster.retire(gone);
+          move.assertSettledAt(3);
+        });
+  }
+
   /** The catalog's row has a majority that runs, and only the replicas know better. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

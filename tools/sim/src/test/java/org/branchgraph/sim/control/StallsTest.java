@@ -53,10 +53,12 @@ class StallsTest {
           if (starts) {
             down.start();
           } else {
-            cluster.declareLost(down);
+            cluster.declareLostAndAccept(down);
           }
 
           world.await("a leader", 60_000, () -> cluster.replication().leaderOf(1) != null);
+          Checks.create(cluster.client().branch("main"), "later", 1);
+          assertThat(Checks.entities(cluster.client().branch("main"))).isEqualTo(32);
         });
   }
 
