@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The shards that have been split off, and that this node's copy of the catalog lacks. A split is
  * logged before it is listed, so a node that loses the catalog in between must find them itself:
- * among its own replicas, by asking the children that its copy has planned, or on the nodes of the parent.
+ * among its own replicas, by asking the children that its copy has planned, or on the nodes of the
+ * parent.
  */
 final class UnlistedShards {
   /** Gives the first shard on the node that begins inside the given row, or else that row. */
