@@ -15,7 +15,7 @@ Only the first two were built.
 | Option | Gains | Why, or why not |
 | --- | --- | --- |
 | Ask only for a stamp that the API might show: not in `run` or Bolt | The night | Built first. But `with` blocks and lone queries have a stamp that can be looked at after the end, so they all still paid |
-| **Ask when the program looks** | Every transaction that does not look | Chosen. After a reader's end the node has nothing left, so the last reply hands the read set to the client, which resumes it for the look |
+| **Ask when the program looks** | Every transaction that does not look | Chosen, and then [kept for `run` and Bolt alone](#narrowed-again). After a reader's end the node has nothing left, so the last reply hands the read set to the client, which resumes it for the look |
 | Keep ended readers on the node | The same, without a new field | The look would work only for a while, and only on that node. Every reader would hold memory for a look that few make |
 | Share rounds through one node and its relays | A cap on the whole cluster's cost | A lone reader pays as much as before, and waits longer. One stalled leader still holds up all |
 | Ask each node for its highest stamp, without proofs | A cost that does not grow with the shards | It still grows with the nodes. To do without a stalled one, followers must tell what they have logged and not applied, and under which membership |
@@ -26,6 +26,18 @@ So the witnesses need a lease from every shard, and the leader must wait it out.
 The night would also pay six packets for each of its 4,000 commits a second on `main`, for stamps that it never looks at. If programs turn out to look often on large clusters, this is the design to build, switched on by that demand.
 
 **A wrong guess.** I thought that a look after the end could always be answered, with the stamp just below the next change of what was read. But that change may itself be stamped below an earlier commit of another shard, and afterwards nothing tells whether it was. So the look raises `Conflict`.
+
+## Narrowed again
+
+That `Conflict`, and a writer's lost snapshot, [broke programs of 0.4.1](../bugs/clients/stamp-lost-after-the-end.md) on healthy clusters. So whatever can be looked at after the end is confirmed before it again. These were weighed and not built:
+
+| Option | Why not |
+| --- | --- |
+| After the end, give the highest stamp at which the reads hold | It never fails, but it is the trailing stamp again, and a wrong answer |
+| Let a writer have the stamp below its commit if no leader has a later one | It passes a program's tests on a quiet cluster and fails on a busy one |
+| Stop asking once a client has made many transactions without a look | A program that looks rarely would fail, and at random |
+
+The measurements below are of the first form. Its rows for `run` stand. On more than 16 shards, a `with` block and a lone query now make the round of the last row.
 
 ## Measured
 
@@ -49,6 +61,7 @@ On 16 shards a `with` block and a lone query are the dearest of all, because the
 ## What it costs
 
 - A look still calls every shard, and fails while one has no majority. It no longer logs an entry on each, as `snapshot` did.
-- After the end, a reader's stamp is lost once what it read has changed. A writer's snapshot has no stamp then, since its own commit is such a change. A branch of one shard is not affected, nor is a transaction outside `run` on up to 16.
+- A lone query and a transaction outside `run` call every shard, so their cost still grows with the shards.
+- After the end of `run`, a writer's snapshot has no stamp, since its own commit changes what it read. A branch of one shard is not affected.
 - A writer's commit is no longer stamped above all earlier commits of shards that it did not touch. That was never promised.
 - Clients of 0.4.1 keep the round, as do all until `upgrade finish`.

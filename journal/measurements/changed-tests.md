@@ -571,7 +571,7 @@ A model that had not written these read them.
 | `test_tls_and_the_loss_of_a_node` | Stricter, and the wall clock no longer decides it |
 ## With stamps on demand
 
-None of these has had a second reader yet.
+The verdicts of a second reader, a model that had written none of them, follow the table.
 
 | Test | Change |
 | --- | --- |
@@ -579,6 +579,22 @@ None of these has had a second reader yet.
 | `test_a_results_stamp_sends_nothing_that_could_conflict` | It demanded that a stamp which may trail be shown. Its successor demands that nothing is sent before the look, and that the look confirms the stamp |
 | `WeakAvailabilityTest.soDoesATransactionThatTheProgramBeginsAgain` | It was expected to fail. The fix is in the clients, which the simulation does not run, so each client has the test instead |
 | Torture's `Attempt` | Half of the strong transactions look at their snapshot only after the end, and three in ten go through `run`. The checker also compares each stamp that is shown with all earlier commits of the branch. Where none is shown, the reads are judged at `readsHoldAt` |
+
+| Test | Verdict |
+| --- | --- |
+| `itHoldsTheCommit...` | Sound. A flag and a refusal are all that a node can give, and the clients' tests show that a flagged stamp is not shown. A client of 0.4.1 still has the gap |
+| `test_a_results_stamp...` | Weaker. The old test also guarded that a result's stamp cannot conflict, which [was lost](../bugs/clients/stamp-lost-after-the-end.md). `test_a_stamp_is_there_after_the_end_though_what_was_read_has_changed` demands it again |
+| `soDoesATransaction...` | Sound in two halves: the clients send `after_cut`, and `aSecondRunReadsShardsWithAndWithoutAMajority` shows what it does |
+| `Attempt` | Stricter about stamps that are shown. It accepts any error in place of one, so it cannot see a stamp that is withheld without reason. The clients' tests do |
+
+The second reader changed these in turn, and they have had none.
+
+| Test | Change |
+| --- | --- |
+| `AttemptTest` | Its reader is in `run`, since outside it asking for the stamp no longer conflicts. The assertions are the same |
+| `TrailingSnapshotTest` | Three tests of stamps outside `run` now have a silent shard, without which those are confirmed at once. The transaction that shows no stamp escapes `run` inside a list |
+| `test_a_readers_stamp_can_be_had_after_its_end_until_what_it_read_changes` | It demanded the `Conflict` that was the bug. Its successor demands the stamp |
+| The campaign's judge | Any confirmed stamp must hold every earlier commit, on any number of shards. An unconfirmed steady one is excused in a cut, where a node now does without the barrier |
 ## The simulation after 0.4.1
 
 A model that had written none of them read the four changes that had settled failed seeds of the campaign.

@@ -1,12 +1,16 @@
 """A strong snapshot's stamp holds earlier commits of shards that the transaction did not read."""
 
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
+from functools import partial
 
 import pytest
+from cluster import Cluster
 from test_outcomes import Scripted, main_of
 
-from branchgraph import Conflict, Database, InvalidArgument, Transaction
+from branchgraph import Branch, InvalidArgument, Transaction
+from branchgraph.v1.graph_pb2 import CONFLICT, Problem
 from branchgraph.v1.query_pb2 import QueryPage
 from branchgraph.v1.transactions_pb2 import Committed, Entities, Found, Reply, Request
 
@@ -71,24 +75,102 @@ def test_a_writer_shows_its_commits_stamp_and_no_unconfirmed_one(node: Scripted)
     assert sum(request.HasField("get") for request in node.received) == 1
 
 
-def test_a_readers_stamp_can_be_had_after_its_end_until_what_it_read_changes(db: Database) -> None:
-    main, gauge = db.branch("main"), uuid.uuid4().hex
+def test_run_asks_for_no_stamp_unless_it_keeps_a_reader(node: Scripted) -> None:
+    rows = Reply(snapshot=TRAILING, snapshot_may_trail=True, query=QueryPage())
+    node.script = lambda request: rows if request.HasField("query") else answer(request)
 
-    def set_level(level: int) -> int:
-        with main.transaction("strong") as tx:
-            tx.put(gauge, props={"level": level})
-        return tx.commit()
-
-    def read(tx: Transaction) -> Transaction:
-        tx.get(gauge)
+    def write(tx: Transaction) -> Transaction:
+        tx.get("gauge")
+        tx.set("gauge", {"level": 1})
         return tx
 
-    earlier = set_level(1)
-    early, late = main.run(read), main.run(read)
-    stamp = early.snapshot
-    later = set_level(2)
+    main_of(node).run(lambda tx: tx.get("gauge"))
+    main_of(node).run(lambda tx: list(tx.query("RETURN 1")))
+    assert main_of(node).run(write).stamp == CAUGHT_UP
 
-    assert earlier <= stamp < later
-    assert early.stamp == early.snapshot == stamp
-    with pytest.raises(Conflict):
-        _ = late.stamp
+    assert all(each.begin.stamp_on_demand for each in node.received if each.HasField("begin"))
+    assert not any(each.commit.shows_snapshot for each in node.received)
+
+
+def test_a_conflict_over_a_readers_stamp_runs_it_again_with_the_stamp(node: Scripted) -> None:
+    def refuse_demands(request: Request) -> Reply:
+        if request.HasField("get") and not request.get.ids:
+            return Reply(problem=Problem(code=CONFLICT))
+        if request.HasField("begin") and not request.begin.stamp_on_demand:
+            return Reply(snapshot=CAUGHT_UP, entities=Entities(found=[Found()]))
+        return answer(request)
+
+    def read(tx: Transaction) -> "Future[int]":
+        tx.get("gauge")
+        return tx.commit_async()
+
+    node.script = refuse_demands
+    assert main_of(node).run(read).result() == CAUGHT_UP
+
+
+@pytest.fixture(scope="module")
+def wide(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Branch]:
+    """A branch of too many shards for a steady stamp."""
+    folder = tmp_path_factory.mktemp("wide") / "cluster"
+    with Cluster(folder, "--node-option=--rule=main_shards=17", size=1) as one, one.connect() as db:
+        yield db.branch("main")
+
+
+def in_block(main: Branch, gauge: str, writes: bool = False) -> Callable[[], int]:
+    with main.transaction("strong") as tx:
+        tx.get(gauge)
+        if writes:
+            tx.set(gauge, {"seen": True})
+    return lambda: tx.snapshot
+
+
+def rolled_back(main: Branch, gauge: str) -> Callable[[], int]:
+    tx = main.transaction("strong")
+    tx.get(gauge)
+    tx.rollback()
+    return lambda: tx.snapshot
+
+
+def kept_by_run(main: Branch, gauge: str) -> Callable[[], int | None]:
+    kept: list[Transaction] = []
+
+    def read(tx: Transaction) -> None:
+        tx.get(gauge)
+        kept.append(tx)
+
+    main.run(read)
+    return lambda: kept[-1].stamp
+
+
+def queried(main: Branch, gauge: str, in_run: bool = False) -> Callable[[], int | None]:
+    query = f"MATCH (n {{id: '{gauge}'}}) RETURN n.level"
+    result = main.run(lambda tx: tx.query(query)) if in_run else main.query(query)
+    return lambda: result.stamp
+
+
+@pytest.mark.parametrize(
+    "read",
+    [
+        in_block,
+        partial(in_block, writes=True),
+        rolled_back,
+        kept_by_run,
+        queried,
+        partial(queried, in_run=True),
+    ],
+)
+def test_a_stamp_is_there_after_the_end_though_what_was_read_has_changed(
+    wide: Branch, read: Callable[[Branch, str], Callable[[], int]]
+) -> None:
+    gauge = uuid.uuid4().hex
+
+    def put(id: str, level: int) -> int:
+        with wide.transaction("strong") as tx:
+            tx.put(id, props={"level": level})
+        return tx.commit()
+
+    earlier = max(put(gauge, 1), put("elsewhere", 1))
+    look = read(wide, gauge)
+    later = put(gauge, 2)
+
+    assert earlier <= look() < later

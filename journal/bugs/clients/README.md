@@ -78,6 +78,7 @@
 | [run-repeats-after-its-commit](run-repeats-after-its-commit.md) | `run` repeated a function that had committed |
 | [set-frame-queues-behind-itself](set-frame-queues-behind-itself.md) | `set_frame` queued behind its own transaction |
 | [slow-line-taken-for-lost-node](slow-line-taken-for-lost-node.md) | A slow line was taken for a lost node |
+| [stamp-lost-after-the-end](stamp-lost-after-the-end.md) | A stamp could no longer be had after the end |
 | [steady-read-needs-all-shards](steady-read-needs-all-shards.md) | A strong query needed shards that it did not read |
 | [streams-learn-no-nodes](streams-learn-no-nodes.md) | A Java client with several streams did not outlive its config's nodes |
 | [table-of-absent-prop](table-of-absent-prop.md) | `db.table` refused a prop that its own snapshot had |

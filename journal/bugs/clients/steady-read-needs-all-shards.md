@@ -6,7 +6,7 @@
 
 **Cause.** Such a reader fixes its stamp first, so that it meets no conflict after it has shown rows. That asks all the branch's shards.
 
-**Fix.** A node that cannot connect to a majority of one of those shards does without the fixed stamp. The stamp is then [confirmed on demand](../../design/stamps-on-demand.md), as on a branch of many shards.
+**Fix.** A node that cannot connect to a majority of one of those shards does without the fixed stamp. The stamp is then [withheld until all shards confirm it](../../design/stamps-on-demand.md).
 
 **Cost.** Meanwhile a reader can conflict. A scan or a result of several pages still needs all shards, and so does any such reader while the silent nodes are only frozen.
 

@@ -1,6 +1,7 @@
 """Branches, as users see them."""
 
 import itertools
+import sys
 from collections.abc import Callable, Iterable, Iterator
 from datetime import datetime, timedelta, timezone
 from time import monotonic
@@ -126,9 +127,15 @@ class Branch:
 
         def committing(transaction: Transaction) -> T:
             with transaction:
-                return work(transaction)
+                references = sys.getrefcount(transaction)
+                result = work(transaction)
+                if sys.getrefcount(transaction) > references:  # As by a query's Result.
+                    transaction._conversation.note_kept()
+                return result
 
-        return self._retrying(self._begin(isolation, message), committing)
+        begin = self._begin(isolation, message)
+        begin.stamp_on_demand = begin.strong
+        return self._retrying(begin, committing)
 
     def query(
         self,
@@ -162,7 +169,6 @@ class Branch:
         def attempt(transaction: Transaction) -> Result:
             # A reader at a steady stamp meets no conflict. A writer that has met one must move on.
             begin.steady = begin.retries == 0
-            begin.stamp_on_demand &= begin.steady
             return _query.alone(transaction, request, timeout)
 
         return self._retrying(begin, attempt, timeout)
@@ -178,6 +184,8 @@ class Branch:
             except (Conflict, Contended, Expired, NodeLost) as error:
                 if isinstance(error, Conflict):
                     begin.retries += 1
+                    # Confirmed with the first read, the stamp cannot be the cause again.
+                    begin.stamp_on_demand &= not transaction._conversation.wants_snapshot
                     spent = begin.retries > _RETRIES_MAX
                 elif isinstance(error, Contended):
                     spent = next(queuings) > _RETRIES_MAX
@@ -486,7 +494,6 @@ class Branch:
             branch=route.branch,
             generation=route.generation,
             strong=isolation == "strong",
-            stamp_on_demand=isolation == "strong",
             message=_message(message),
         )
 

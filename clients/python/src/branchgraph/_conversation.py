@@ -8,6 +8,7 @@ from time import monotonic
 from typing import NamedTuple, TypeVar
 
 from branchgraph._errors import (
+    Conflict,
     CutOff,
     Error,
     InvalidArgument,
@@ -54,14 +55,8 @@ class Route:
         self.hint = ""
         self.own_last = 0
         self.plain_begins = {
-            name: Begin(
-                branch=branch,
-                generation=generation,
-                strong=strong,
-                steady=True,
-                stamp_on_demand=strong,
-            )
-            for name, strong in (("strong", True), ("weak", False))
+            name: Begin(branch=branch, generation=generation, strong=name == "strong", steady=True)
+            for name in ("strong", "weak")
         }
         """By isolation, for the transactions that have no options."""
         self._interrupted: dict[int, bool] = {}
@@ -201,6 +196,8 @@ class Conversation:
         self.stamp: int | None = None
         self.called_at = monotonic()
         """When the last call began."""
+        self.wants_snapshot = False
+        """The program has asked for a stamp that might trail, or still can after the end."""
         self.is_bulk = False
         """Its work would hold up the lane that leads the branch, and may take long."""
         self.nodes = route.nodes
@@ -230,6 +227,29 @@ class Conversation:
         """Whether the node would move the snapshot past earlier commits, if asked for it."""
         return self._snapshot_may_trail and self._session is not None
 
+    def _only_reads(self) -> bool:
+        return self._anchor is None and not self.unsent
+
+    def note_kept(self) -> None:
+        """A writer is kept for its commit's stamp, which is not worth a call to every shard."""
+        self.wants_snapshot |= self._snapshot_may_trail and self._only_reads()
+
+    def confirm_readers_stamp(self) -> None:
+        """For the result of its commit. After the end, a conflict could not make `run` try again."""
+        if self.stamp is None and self._only_reads() and self.can_advance_snapshot():
+            self.wants_snapshot = True
+            self.read(Request(get=Get()))
+
+    def confirm_before_async_commit(self) -> None:
+        """Raises a conflict where `run` sees it. Any other error is the commit's to report."""
+        try:
+            if self._rerunnable:
+                self.confirm_readers_stamp()
+        except Conflict:
+            raise
+        except Error:
+            return
+
     def confirmed_snapshot(self) -> int:
         """The snapshot's stamp. One that may trail is first confirmed by another transaction."""
         if self._snapshot_may_trail:
@@ -250,10 +270,7 @@ class Conversation:
         return self.confirmed_snapshot() if self._anchor is None and self.snapshot else stamp
 
     def commit_showing_stamp(self) -> int:
-        reader = self.stamp is None and self._anchor is None and not self.unsent
-        if reader and self.can_advance_snapshot():
-            # Asked for after the end, a conflict could not make `run` try again.
-            self.read(Request(get=Get()))
+        self.confirm_readers_stamp()
         return self.shown(self.commit())
 
     def start_commit(self, edit_bytes: int) -> None:
@@ -377,8 +394,7 @@ class Conversation:
                 return self._committed_at(stamp)
             # A burst shares them, and this commit's failures are its own.
             self._begun = begun._replace(attempts=copy(begun.attempts))
-        reader = self._observed and self._anchor is None and not self.unsent
-        if reader and not self._begin.strong:
+        if self._observed and self._only_reads() and not self._begin.strong:
             self.leave()  # A weak reader has nothing to validate.
             self.stamp = self.snapshot
             return self.stamp
@@ -497,6 +513,8 @@ class Conversation:
         last.snapshot_unseen = not self.snapshot_seen
         if operation is _COMMIT:
             self._route.identify(last.commit, session.cluster_now)
+            if self.wants_snapshot:
+                last.commit.shows_snapshot = True
             self.ended()
             if self._anchor is not None:
                 self._sent = last

@@ -92,10 +92,10 @@ class Transaction:
         """The stamp that the transaction reads at. Asking before the first read fixes it.
 
         While a strong transaction is open, asking moves it past all commits that were acknowledged
-        before it began, and can raise as a read does. If the shards have not confirmed the stamp by
-        the end, asking raises unless it only read, and what it read is still unchanged.
+        before it began, and can raise as a read does. In `run`, ask before edits are committed.
         """
         if self._state == "open" and self._conversation.can_advance_snapshot():
+            self._conversation.wants_snapshot = True
             self._ask(Request(get=Get()))
         return self._with_snapshot().confirmed_snapshot()
 
@@ -429,6 +429,7 @@ class Transaction:
             if self._outcome is None:
                 if self._state != "open":
                     raise _over()
+                self._conversation.confirm_before_async_commit()
                 return self._conversation.pipeline.submit(self)
             return self._outcome
 

@@ -45,14 +45,16 @@ class Begin(_message.Message):
     def __init__(self, branch: _Optional[int] = ..., generation: _Optional[int] = ..., strong: bool = ..., at: _Optional[int] = ..., after: _Optional[int] = ..., own_last: _Optional[int] = ..., retries: _Optional[int] = ..., stretches: bool = ..., steady: bool = ..., fresh_only: bool = ..., message: _Optional[str] = ..., after_cut: bool = ..., skips_queues: bool = ..., stamp_on_demand: bool = ..., has_other_nodes: bool = ..., resumes: _Optional[bytes] = ...) -> None: ...
 
 class Commit(_message.Message):
-    __slots__ = ["id", "id_is_new", "own_last"]
+    __slots__ = ["id", "id_is_new", "own_last", "shows_snapshot"]
     ID_FIELD_NUMBER: _ClassVar[int]
     ID_IS_NEW_FIELD_NUMBER: _ClassVar[int]
     OWN_LAST_FIELD_NUMBER: _ClassVar[int]
+    SHOWS_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     id: CommitId
     id_is_new: bool
     own_last: int
-    def __init__(self, id: _Optional[_Union[CommitId, _Mapping]] = ..., own_last: _Optional[int] = ..., id_is_new: bool = ...) -> None: ...
+    shows_snapshot: bool
+    def __init__(self, id: _Optional[_Union[CommitId, _Mapping]] = ..., own_last: _Optional[int] = ..., id_is_new: bool = ..., shows_snapshot: bool = ...) -> None: ...
 
 class CommitId(_message.Message):
     __slots__ = ["client", "sent", "sequence"]

@@ -109,12 +109,12 @@ public final class Branch {
 
   /** Begins a transaction. Nothing is sent before its first read or its commit. */
   public Transaction transaction(Isolation isolation) {
-    return begin(steady(isolation), false);
+    return begin(level(isolation).setSteady(true), false);
   }
 
   /** Begins a transaction whose snapshot holds this stamp, such as another client's commit. */
   public Transaction transactionAfter(Isolation isolation, long stamp) {
-    return begin(steady(isolation).setAfter(checked(stamp)), false);
+    return begin(level(isolation).setSteady(true).setAfter(checked(stamp)), false);
   }
 
   /** Begins a read-only transaction on the past. {@link #stampOf} finds stamps. */
@@ -148,9 +148,10 @@ public final class Branch {
     return new Runner(
             lessons ->
                 begin(
-                    (lessons.getRetries() == 0 ? steady(isolation) : level(isolation))
+                    level(isolation)
                         .setAt(at)
-                        .mergeFrom(lessons),
+                        .mergeFrom(lessons)
+                        .setSteady(lessons.getRetries() == 0),
                     true),
             database.config().timeout().toNanos(),
             false)
@@ -441,11 +442,6 @@ public final class Branch {
   private Transaction begin(Begin.Builder begin, boolean rerunnable) {
     return new Transaction(
         new Conversation(database, route, begin.setMessage(message), rerunnable));
-  }
-
-  /** On few shards, a steady stamp is confirmed at the first read. On many, that would be dear. */
-  private Begin.Builder steady(Isolation isolation) {
-    return level(isolation).setSteady(true).setStampOnDemand(isolation == Isolation.STRONG);
   }
 
   private Runner runner(Isolation isolation) {

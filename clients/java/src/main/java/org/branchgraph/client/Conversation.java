@@ -55,6 +55,7 @@ final class Conversation {
   private volatile long snapshotAgeMillis;
   private volatile boolean snapshotSeen;
   private volatile boolean snapshotMayTrail;
+  private volatile boolean wantsSnapshot;
   private volatile ByteString readSet = ByteString.EMPTY;
 
   Conversation(Database database, Route route, Begin.Builder begin, boolean rerunnable) {
@@ -79,6 +80,15 @@ final class Conversation {
   /** Whether the snapshot's stamp may lie below an earlier commit of a shard that was not read. */
   boolean snapshotMayTrail() {
     return snapshotMayTrail;
+  }
+
+  /** The program asks for the snapshot's stamp, or still can after the end. */
+  void wantSnapshot() {
+    wantsSnapshot = true;
+  }
+
+  boolean wantsSnapshot() {
+    return wantsSnapshot;
   }
 
   /** Whether the node still holds the transaction, and so could move its snapshot. */
@@ -115,10 +125,12 @@ final class Conversation {
 
   /** For a program that sees the result, which without edits is the snapshot's stamp. */
   CompletableFuture<Long> commitShowingStamp(List<Edit> edits) {
+    if (!snapshotMayTrail || hasWritten() || !edits.isEmpty()) {
+      return commit(edits);
+    }
     // Asked for after the end, a conflict could not make `run` try again.
-    return snapshotMayTrail && !hasWritten() && edits.isEmpty()
-        ? exchange(edits, demandOfStamp()).thenCompose(confirmed -> commit(edits))
-        : commit(edits);
+    wantSnapshot();
+    return exchange(edits, demandOfStamp()).thenCompose(confirmed -> commit(edits));
   }
 
   boolean isStrong() {
@@ -292,6 +304,9 @@ final class Conversation {
       }
       if (request.hasCommit()) {
         database.nameCommit(request.getCommitBuilder().setOwnLast(route.ownLast()));
+        if (wantsSnapshot && snapshotMayTrail) {
+          request.getCommitBuilder().setShowsSnapshot(true);
+        }
       }
       var piece = new Piece(target.node(), request, deadline(request, whole), last);
       // Having all the time, it would wait that out at a node which can do nothing for it.

@@ -37,7 +37,7 @@ final class Runner {
         transaction -> {
           try (transaction) {
             T result = work.apply(transaction);
-            Futures.await(transaction::finish);
+            Futures.await(() -> transaction.finish(result));
             return result;
           }
         });
@@ -64,7 +64,7 @@ final class Runner {
     Transaction transaction = begin.apply(lessons());
     CompletableFuture.completedFuture(transaction)
         .thenCompose(work)
-        .thenCompose(value -> transaction.finish().thenRun(() -> result.complete(value)))
+        .thenCompose(value -> transaction.finish(value).thenRun(() -> result.complete(value)))
         .whenComplete(
             (done, error) -> {
               if (error == null) {
@@ -102,9 +102,12 @@ final class Runner {
 
   /** A node that died mid-way is worth another run; a cluster that used up the timeout is not. */
   private boolean isPassing(Transaction transaction, Throwable error) {
-    if (stampOnDemand && transaction.missedStamp()) {
+    if (stampOnDemand && transaction.wantsSnapshot()) {
+      // Confirmed with the first read, the stamp cannot be the cause again.
       stampOnDemand = false;
-      return true;
+      if (transaction.missedStamp()) {
+        return true;
+      }
     }
     if (error instanceof NodeLostException) {
       wasCutOff |= error instanceof CutOffException;

@@ -303,11 +303,11 @@ public final class Transaction implements AutoCloseable {
    * The stamp that the transaction reads at. Asking before the first read fixes it. While a strong
    * transaction is open, asking moves it past all commits that were acknowledged before it began,
    * and can throw as a read does. A callback cannot wait for that, so {@link Branch#runAsync} runs
-   * its function again. If the shards have not confirmed the stamp by the end, asking throws unless
-   * the transaction only read, and what it read is still unchanged.
+   * its function again. In {@link Branch#run}, ask before the commit, or return the transaction.
    */
   public long snapshot() {
     if (isOpen() && conversation.snapshotMayTrail() && conversation.isOpenOnNode()) {
+      conversation.wantSnapshot();
       if (Futures.isInCallback()) {
         missedStamp = true;
       } else {
@@ -329,7 +329,12 @@ public final class Transaction implements AutoCloseable {
   /** For a query's result: the stamp as it is now, or as it will be confirmed when it is wanted. */
   LongSupplier snapshotOnDemand() {
     long stamp = snapshotSoFar();
+    conversation.wantSnapshot();
     return conversation.snapshotMayTrail() ? this::snapshot : () -> stamp;
+  }
+
+  boolean wantsSnapshot() {
+    return conversation.wantsSnapshot();
   }
 
   /** Whether a callback has asked for a stamp that was not confirmed. */
@@ -427,7 +432,10 @@ public final class Transaction implements AutoCloseable {
   }
 
   /** Commits unless the user's function has already rolled back. */
-  synchronized CompletableFuture<Long> finish() {
+  synchronized CompletableFuture<Long> finish(@Nullable Object result) {
+    if (equals(result)) {
+      conversation.wantSnapshot();
+    }
     return open || commit != null
         ? commitOnce(false).copy()
         : CompletableFuture.completedFuture(0L);

@@ -27,6 +27,7 @@ class TrailingSnapshotTest {
   private final Branch main =
       db.branch(BranchInfo.newBuilder().setId(1).setBestNode(node.address()).build());
   private volatile boolean confirmed;
+  private volatile boolean hasSilentShard;
 
   TrailingSnapshotTest() throws IOException {
     node.script = this::answer;
@@ -40,6 +41,7 @@ class TrailingSnapshotTest {
 
   @Test
   void aSnapshotThatMayTrailIsAskedForOnce() {
+    hasSilentShard = true;
     Transaction tx = main.transaction(Isolation.STRONG);
 
     assertThat(tx.get("gauge")).isEmpty();
@@ -50,6 +52,7 @@ class TrailingSnapshotTest {
 
   @Test
   void aReadersCommitAsksForTheStampThatItReturns() {
+    hasSilentShard = true;
     Transaction tx = main.transaction(Isolation.STRONG);
     assertThat(tx.get("gauge")).isEmpty();
 
@@ -58,17 +61,36 @@ class TrailingSnapshotTest {
 
   @Test
   void runAsksForNoStampAndShowsNoneThatIsUnconfirmed() {
-    Transaction ended =
-        main.run(
-            Isolation.STRONG,
-            tx -> {
-              assertThat(tx.get("gauge")).isEmpty();
-              return tx;
-            });
+    Transaction ended = main.run(Isolation.STRONG, tx -> List.of(afterRead(tx))).get(0);
 
-    assertThat(node.received).noneMatch(TrailingSnapshotTest::isDemand);
+    assertThat(confirmed).isFalse();
     assertThatThrownBy(ended::snapshot).isInstanceOf(InvalidArgumentException.class);
     assertThatThrownBy(ended::commit).isInstanceOf(InvalidArgumentException.class);
+  }
+
+  @Test
+  void aTransactionOutsideRunHasItsStampAfterTheEnd() {
+    Transaction tx = afterRead(main.transaction(Isolation.STRONG));
+    tx.set("gauge", Map.of("level", 1));
+    tx.commit();
+
+    assertThat(tx.snapshot()).isEqualTo(CAUGHT_UP);
+  }
+
+  @Test
+  void soHasOneThatRunReturns() {
+    assertThat(main.run(Isolation.STRONG, TrailingSnapshotTest::afterRead).snapshot())
+        .isEqualTo(CAUGHT_UP);
+  }
+
+  @Test
+  void aQuerysStampIsThereWithoutAnotherRequest() {
+    QueryResult inRun = main.run(Isolation.STRONG, tx -> tx.query("RETURN 1", Map.of()));
+    confirmed = false;
+    QueryResult alone = main.query("RETURN 1", Map.of());
+
+    assertThat(List.of(inRun.stamp(), alone.stamp())).containsOnly(CAUGHT_UP);
+    assertThat(node.received).noneMatch(TrailingSnapshotTest::isDemand);
   }
 
   @Test
@@ -83,6 +105,7 @@ class TrailingSnapshotTest {
 
   @Test
   void aLoneQuerysStampIsConfirmedWhenItIsLookedAt() {
+    hasSilentShard = true;
     QueryResult result = main.query("RETURN 1", Map.of());
 
     assertThat(result.rows()).isEmpty();
@@ -94,14 +117,21 @@ class TrailingSnapshotTest {
         .containsExactly(READ_SET);
   }
 
+  private static Transaction afterRead(Transaction tx) {
+    assertThat(tx.get("gauge")).isEmpty();
+    return tx;
+  }
+
   private static boolean isDemand(Request request) {
     return request.hasGet() && request.getGet().getIdsCount() == 0;
   }
 
-  /** Only a run that is repeated with the stamp wanted finds all shards at its first read. */
+  /** Only a demand waits for a silent shard. */
   private Reply.Builder answer(Request request) {
-    boolean wanted = request.hasBegin() && !request.getBegin().getStampOnDemand();
-    confirmed |= isDemand(request) || wanted;
+    boolean wanted =
+        (request.hasBegin() && !request.getBegin().getStampOnDemand())
+            || request.getCommit().getShowsSnapshot();
+    confirmed |= isDemand(request) || (wanted && !hasSilentShard);
     long stamp = confirmed ? CAUGHT_UP : TRAILING;
     var reply = Reply.newBuilder().setSnapshot(stamp).setSnapshotMayTrail(!confirmed);
     if (request.hasCommit()) {

@@ -477,6 +477,13 @@ public final class Transaction extends Bag.Member {
     return snapshot instanceof StrongSnapshot strong && strong.mayTrail();
   }
 
+  /** See {@link StrongSnapshot#tryToConfirmStamp}. Once the commit has begun, it is too late. */
+  public void tryToConfirmSnapshot() {
+    if (commits == null && snapshot instanceof StrongSnapshot strong && strong.mayTrail()) {
+      strong.tryToConfirmStamp(deadline());
+    }
+  }
+
   /** See {@link StrongSnapshot#readSet}. */
   public ByteString readSet() {
     return snapshot instanceof StrongSnapshot strong ? strong.readSet() : ByteString.EMPTY;

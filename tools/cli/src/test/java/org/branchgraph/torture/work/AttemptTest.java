@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Isolation;
 import org.branchgraph.client.Transaction;
@@ -20,7 +21,6 @@ import org.junit.jupiter.api.Test;
 class AttemptTest {
   @Test
   void aReadKeepsItsStampIfAskingForTheSnapshotConflicts() {
-    // On over 16 shards, asking for a strong snapshot moves it.
     var spec =
         ClusterSpec.defaults().withNodes(1).withNodeOptions(List.of("--rule=main_shards=20"));
     try (var cluster = LocalCluster.temporary(spec.withPort(Ports.freeFor(1)));
@@ -28,17 +28,21 @@ class AttemptTest {
       Branch main = db.branch("main");
       long written = setLevel(main, 1);
       var recorder = new Recorder();
-      var reader =
-          new Attempt(recorder, "c", "main", Level.STRONG, 0, main.transaction(Isolation.STRONG));
+      Function<Transaction, List<Read>> overtaken =
+          tx -> {
+            assertThat(tx.get("gauge").orElseThrow().props()).containsEntry("level", 1L);
+            setLevel(main, 2);
+            return List.of(new Read("gauge.level", 1));
+          };
 
-      reader.run(
-          attempt ->
-              attempt.read(
-                  tx -> {
-                    assertThat(tx.get("gauge").orElseThrow().props()).containsEntry("level", 1L);
-                    setLevel(main, 2);
-                    return List.of(new Read("gauge.level", 1));
-                  }));
+      // In the first try of `run`, asking for a strong snapshot moves it.
+      main.run(
+          Isolation.STRONG,
+          tx ->
+              recorder.history().all(Txn.class).findAny().isPresent()
+                  ? 0
+                  : new Attempt(recorder, "c", "main", Level.STRONG, 0, tx)
+                      .run(attempt -> attempt.read(overtaken)));
 
       Txn recorded = recorder.history().all(Txn.class).findFirst().orElseThrow();
       assertThat(recorded.outcome()).isEqualTo(Outcome.CONFLICT);

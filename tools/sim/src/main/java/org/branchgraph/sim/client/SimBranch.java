@@ -57,6 +57,9 @@ public final class SimBranch {
   }
 
   public SimTransaction begin(Begin.Builder begin) {
+    if (client.hasStampsOnDemand() && begin.getStrong() && !begin.getSteady()) {
+      begin.setStampOnDemand(true);
+    }
     return new SimTransaction(client, begin.setBranch(id()).setGeneration(info.getGeneration()));
   }
 

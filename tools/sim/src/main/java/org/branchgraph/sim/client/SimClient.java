@@ -48,6 +48,7 @@ public final class SimClient {
   private long sequence;
   private boolean patient;
   private boolean idsChecked;
+  private boolean stampsOnDemand;
   private @Nullable Connection connection;
 
   public SimClient(World world, List<? extends Server> servers, String token) {
@@ -81,6 +82,12 @@ public final class SimClient {
    */
   public SimClient withIdsChecked(boolean checked) {
     idsChecked = checked;
+    return this;
+  }
+
+  /** Whether it treats a strong snapshot's stamp as today's clients do, or as those of 0.4.1. */
+  public SimClient withStampsOnDemand(boolean wanted) {
+    stampsOnDemand = wanted;
     return this;
   }
 
@@ -195,6 +202,10 @@ public final class SimClient {
 
   long timeoutMillis() {
     return timeoutMillis;
+  }
+
+  boolean hasStampsOnDemand() {
+    return stampsOnDemand;
   }
 
   boolean hasIdsChecked() {

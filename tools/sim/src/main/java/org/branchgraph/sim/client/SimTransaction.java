@@ -4,6 +4,7 @@ import static org.branchgraph.api.ErrorCode.INVALID_ARGUMENT;
 import static org.branchgraph.api.ErrorCode.OUTCOME_UNKNOWN;
 import static org.branchgraph.api.ErrorCode.UNAVAILABLE;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -43,6 +44,9 @@ public final class SimTransaction implements Edits {
   private boolean edited;
   private boolean over;
   private boolean snapshotSeen;
+  private boolean snapshotMayTrail;
+  private boolean showsSnapshot;
+  private ByteString readSet = ByteString.EMPTY;
   private long snapshot;
   private long snapshotAgeMillis;
 
@@ -62,13 +66,41 @@ public final class SimTransaction implements Edits {
     unsent.add(edit);
   }
 
-  /** The stamp that it reads at so far, which this fixes if nothing has yet. */
+  /** As {@link #readsHoldAt}, but a client with stamps on demand first has it confirmed. */
   public long snapshot() {
+    if (snapshotMayTrail && client.hasStampsOnDemand()) {
+      if (!over) {
+        send(demandOfStamp());
+      } else if (readSet.isEmpty()) {
+        throw new ClientError(INVALID_ARGUMENT, "the snapshot's stamp was not confirmed");
+      } else {
+        var resumed = new SimTransaction(client, begin.clone().setResumes(readSet).setSteady(false));
+        note(resumed.send(demandOfStamp().setLast(true)));
+      }
+    }
+    return readsHoldAt();
+  }
+
+  /** The stamp that it reads at so far, which this fixes if nothing has yet. */
+  public long readsHoldAt() {
     if (snapshot == 0) {
-      send(Request.newBuilder().setGet(Get.getDefaultInstance()));
+      send(demandOfStamp());
     }
     snapshotSeen = true;
     return snapshot;
+  }
+
+  public boolean snapshotMayTrail() {
+    return snapshotMayTrail;
+  }
+
+  /** As a function that keeps its transaction beyond the clients' {@code run}. */
+  public void showSnapshotAfterEnd() {
+    showsSnapshot = client.hasStampsOnDemand();
+  }
+
+  private static Request.Builder demandOfStamp() {
+    return Request.newBuilder().setGet(Get.getDefaultInstance());
   }
 
   /** By how much a weak snapshot may trail, as of the last read. */
@@ -229,6 +261,7 @@ public final class SimTransaction implements Edits {
             .setCommit(
                 Commit.newBuilder()
                     .setId(resolve.getId())
+                    .setShowsSnapshot(showsSnapshot)
                     .setIdIsNew(!client.hasIdsChecked())
                     .setOwnLast(client.lastCommit(begin.getBranch()))),
         deadline);
@@ -289,10 +322,16 @@ public final class SimTransaction implements Edits {
     if (reply == null || reply.hasProblem()) {
       over = true;
     } else {
-      snapshot = reply.getSnapshot();
-      snapshotAgeMillis = reply.getSnapshotAgeMillis();
+      note(reply);
     }
     return reply;
+  }
+
+  private void note(Reply reply) {
+    snapshot = reply.getSnapshot();
+    snapshotAgeMillis = reply.getSnapshotAgeMillis();
+    snapshotMayTrail = reply.getSnapshotMayTrail();
+    readSet = reply.getReadSet();
   }
 
   private long noteCommit(long stamp) {

@@ -205,7 +205,7 @@ final class Campaign {
   private void startUser(List<Workload> mix, long beatMillis) {
     int number = users.size() + 1;
     SimClient client = cluster.client().withTimeout(world.pick(List.of(1500L, 4000L, 10_000L)));
-    client.withIdsChecked(world.chance(0.25));
+    client.withIdsChecked(world.chance(0.25)).withStampsOnDemand(world.chance(0.75));
     users.add(
         world.start(
             () -> {

@@ -89,6 +89,9 @@ class CampaignTest {
 
   private static void underFaults(World world, int scenarios) {
     SimSpec spec = Shapes.any(world);
+    if (world.seed() % 10 == 3) {
+      spec = spec.withShards(18, 1); // Too many for a steady stamp.
+    }
     new Campaign(
             world, world.chance(0.6) ? spec.withRetention(world.pick(List.of(3000L, 8000L))) : spec)
         .withScenarios(scenarios)

@@ -76,7 +76,10 @@ final class History {
       replay(fork.branch().id(), fork.stamp(), stateAt(fork.parent(), fork.stamp()));
     }
     for (Recorded tx : transactions) {
-      checkSnapshot(tx);
+      checkSnapshot(tx, tx.snapshot);
+      if (tx.confirmed != 0) {
+        checkConfirmedStamp(tx);
+      }
       checkFreshness(tx, fewShards, ranConnected.test(tx));
       checkOrderOfOwnCommits(tx);
       checkOrderOfWrites(tx);
@@ -136,11 +139,19 @@ final class History {
   }
 
   /** Atomic visibility and fork exactness: committed or not, it read one true snapshot. */
-  private void checkSnapshot(Recorded tx) {
+  private void checkSnapshot(Recorded tx, long snapshot) {
     for (Reading reading : tx.readings) {
       if (reading.editsBefore() == 0) {
-        requireAnswer(tx, reading, stateAt(tx.branch.id(), tx.snapshot), "its snapshot");
+        requireAnswer(tx, reading, stateAt(tx.branch.id(), snapshot), "its snapshot");
       }
+    }
+  }
+
+  /** Later reads may have moved the snapshot past the stamp that was confirmed. */
+  private void checkConfirmedStamp(Recorded tx) {
+    requireHolds(tx, tx.branch.id(), tx.confirmed, acknowledgedBefore(tx.beganMillis));
+    if (tx.confirmed > tx.snapshot) {
+      checkSnapshot(tx, tx.confirmed);
     }
   }
 
@@ -149,7 +160,7 @@ final class History {
       return;
     }
     int branch = tx.branch.id();
-    if (tx.level == Level.STEADY && fewShards) {
+    if (tx.level == Level.STEADY && fewShards && connected) {
       requireHolds(tx, branch, tx.snapshot, acknowledgedBefore(tx.beganMillis));
     } else if (tx.level.isStrong()) {
       requireSees(tx, acknowledgedBefore(tx.beganMillis));

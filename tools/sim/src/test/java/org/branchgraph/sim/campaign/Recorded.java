@@ -1,6 +1,10 @@
 package org.branchgraph.sim.campaign;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.api.ErrorCode.ALREADY_EXISTS;
+import static org.branchgraph.api.ErrorCode.CONFLICT;
+import static org.branchgraph.api.ErrorCode.EXPIRED;
+import static org.branchgraph.api.ErrorCode.UNAVAILABLE;
 import static org.branchgraph.api.ErrorCode.CONDITION_FAILED;
 import static org.branchgraph.api.ErrorCode.NOT_FOUND;
 import static org.branchgraph.api.ErrorCode.OUTCOME_UNKNOWN;
@@ -33,6 +37,15 @@ final class Recorded implements Edits {
     }
   }
 
+  /** When the program asks for a strong snapshot's stamp. */
+  private enum Look {
+    NEVER,
+    WHILE_OPEN,
+    /** Its client foresees that, and tells the commit. */
+    AFTER_END,
+    UNFORESEEN
+  }
+
   /** An answer, given after so many of the transaction's own edits. */
   record Reading(Query<?> query, Object answer, int editsBefore) {}
 
@@ -45,6 +58,9 @@ final class Recorded implements Edits {
 
   /** The last one that a read was answered at. */
   long snapshot;
+
+  /** The last stamp that a node has confirmed for its strong snapshot, or 0. */
+  long confirmed;
 
   /** 0 unless it is known to have committed. */
   long stamp;
@@ -62,6 +78,7 @@ final class Recorded implements Edits {
 
   private final World world;
   private final SimTransaction tx;
+  private final Look look;
 
   Recorded(World world, int user, SimBranch branch, Level level, SimTransaction tx) {
     this.world = world;
@@ -70,6 +87,10 @@ final class Recorded implements Edits {
     this.level = level;
     this.tx = tx;
     beganMillis = world.millis();
+    look = level.isStrong() && world.chance(0.6) ? world.pick(List.of(Look.values())) : Look.NEVER;
+    if (look == Look.AFTER_END) {
+      tx.showSnapshotAfterEnd();
+    }
   }
 
   @Override
@@ -81,10 +102,20 @@ final class Recorded implements Edits {
   <T> T read(Query<T> query) {
     T answer = query.ask().apply(tx);
     readings.add(new Reading(query, answer, edits.size()));
-    snapshot = tx.snapshot();
+    snapshot = tx.readsHoldAt();
     snapshotAgeMillis = tx.snapshotAgeMillis();
     answeredMillis = world.millis();
+    if (level.isStrong() && (!tx.snapshotMayTrail() || look == Look.WHILE_OPEN)) {
+      lookAtSnapshot();
+    }
     return answer;
+  }
+
+  private void lookAtSnapshot() {
+    long shown = tx.snapshot();
+    if (!tx.snapshotMayTrail()) {
+      confirmed = shown;
+    }
   }
 
   long number(String id, String prop) {
@@ -109,6 +140,13 @@ final class Recorded implements Edits {
       throw error;
     } finally {
       commitSent = tx.commitWasSent();
+    }
+    if (look != Look.NEVER && snapshot != 0 && (edits.isEmpty() || !tx.snapshotMayTrail())) {
+      try {
+        lookAtSnapshot();
+      } catch (ClientError error) {
+        assertThat(error.code()).as("why %s has no stamp", this).isIn(CONFLICT, UNAVAILABLE, EXPIRED, NOT_FOUND);
+      }
     }
   }
 

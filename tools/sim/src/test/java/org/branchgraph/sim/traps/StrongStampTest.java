@@ -96,6 +96,32 @@ class StrongStampTest {
   }
 
   @Test
+  void aCommitThatShowsItsSnapshotConfirmsItUnlessAShardIsSilent() {
+    Stage.play(
+        stage -> {
+          long earlier = commitAheadOnTheRight(stage);
+          SimTransaction shown = commitShowingSnapshot(stage);
+          assertThat(shown.snapshotMayTrail()).isFalse();
+          assertThat(shown.snapshot()).isGreaterThanOrEqualTo(earlier);
+
+          silenceTheRight(stage);
+          assertThat(commitShowingSnapshot(stage).snapshotMayTrail()).isTrue();
+        });
+  }
+
+  private static SimTransaction commitShowingSnapshot(Stage stage) {
+    SimTransaction tx =
+        stage.cluster.client(stage.node(2)).withStampsOnDemand(true).branch(stage.main).strong();
+    tx.showSnapshotAfterEnd();
+    tx.get(stage.left);
+    if (stage.world.chance(0.5)) {
+      tx.add(stage.left, Map.of("level", 1));
+    }
+    tx.commit();
+    return tx;
+  }
+
+  @Test
   void withoutThatDemandNoUnreadShardIsCalled() {
     Stage.play(
         stage -> {

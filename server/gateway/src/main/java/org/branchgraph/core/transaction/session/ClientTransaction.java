@@ -382,6 +382,9 @@ final class ClientTransaction implements Task {
 
   private boolean commit(Transaction open, Commit commit, boolean late, ReplyDraft reply) {
     CommitId id = commit.getId();
+    if (commit.getShowsSnapshot()) {
+      open.tryToConfirmSnapshot();
+    }
     if (edits > 0) {
       open.follow(commit.getOwnLast());
       views.awaitPast(id.getSent(), open.deadline());

@@ -165,6 +165,7 @@ final class RequestParser {
         case Commit.ID_FIELD_NUMBER -> into.setId(commitId(endOfFirst(into.hasId())));
         case Commit.OWN_LAST_FIELD_NUMBER -> into.setOwnLast(number());
         case Commit.ID_IS_NEW_FIELD_NUMBER -> into.setIdIsNew(flag());
+        case Commit.SHOWS_SNAPSHOT_FIELD_NUMBER -> into.setShowsSnapshot(flag());
         default -> giveUp();
       }
     }

@@ -222,6 +222,12 @@ public final class StrongSnapshot implements Snapshot {
 
   /** As {@link #catchUp}, but it logs nothing on the shards if all of them answer at once. */
   public void confirmStamp(Deadline deadline) {
+    tryToConfirmStamp(deadline);
+    catchUp(deadline);
+  }
+
+  /** It does without a silent shard, and the stamp {@link #mayTrail} then. */
+  public void tryToConfirmStamp(Deadline deadline) {
     if (!holdsForAllShards()) {
       start = leaderClocks.read(layers.id(), deadline).get();
     }
@@ -229,7 +235,6 @@ public final class StrongSnapshot implements Snapshot {
       moveTo(start.stamp(), deadline);
       fresh = true;
     }
-    catchUp(deadline);
   }
 
   /** Moves the stamp past what any shard had acknowledged when the transaction began. */
