@@ -143,7 +143,7 @@ def kept_by_run(main: Branch, gauge: str) -> Callable[[], int | None]:
 
 
 def queried(main: Branch, gauge: str, in_run: bool = False) -> Callable[[], int | None]:
-    query = f"MATCH (n {{id: '{gauge}'}}) RETURN n.level"
+    query = f"MATCH (n {{`~id`: '{gauge}'}}) RETURN n.level"
     result = main.run(lambda tx: tx.query(query)) if in_run else main.query(query)
     return lambda: result.stamp
 

@@ -235,7 +235,7 @@ class Conversation:
         self.wants_snapshot |= self._snapshot_may_trail and self._only_reads()
 
     def confirm_readers_stamp(self) -> None:
-        """For the result of its commit. After the end, a conflict could not make `run` try again."""
+        """For its commit's result. After the end, a conflict could not make `run` try again."""
         if self.stamp is None and self._only_reads() and self.can_advance_snapshot():
             self.wants_snapshot = True
             self.read(Request(get=Get()))
