@@ -74,7 +74,8 @@ public final class SimTransaction implements Edits {
       } else if (readSet.isEmpty()) {
         throw new ClientError(INVALID_ARGUMENT, "the snapshot's stamp was not confirmed");
       } else {
-        var resumed = new SimTransaction(client, begin.clone().setResumes(readSet).setSteady(false));
+        var resumed =
+            new SimTransaction(client, begin.clone().setResumes(readSet).setSteady(false));
         note(resumed.send(demandOfStamp().setLast(true)));
       }
     }

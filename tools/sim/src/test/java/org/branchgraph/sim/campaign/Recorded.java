@@ -2,13 +2,13 @@ package org.branchgraph.sim.campaign;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.api.ErrorCode.ALREADY_EXISTS;
+import static org.branchgraph.api.ErrorCode.CONDITION_FAILED;
 import static org.branchgraph.api.ErrorCode.CONFLICT;
 import static org.branchgraph.api.ErrorCode.EXPIRED;
-import static org.branchgraph.api.ErrorCode.UNAVAILABLE;
-import static org.branchgraph.api.ErrorCode.CONDITION_FAILED;
 import static org.branchgraph.api.ErrorCode.NOT_FOUND;
 import static org.branchgraph.api.ErrorCode.OUTCOME_UNKNOWN;
 import static org.branchgraph.api.ErrorCode.STILL_LINKED;
+import static org.branchgraph.api.ErrorCode.UNAVAILABLE;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -145,7 +145,9 @@ final class Recorded implements Edits {
       try {
         lookAtSnapshot();
       } catch (ClientError error) {
-        assertThat(error.code()).as("why %s has no stamp", this).isIn(CONFLICT, UNAVAILABLE, EXPIRED, NOT_FOUND);
+        assertThat(error.code())
+            .as("why %s has no stamp", this)
+            .isIn(CONFLICT, UNAVAILABLE, EXPIRED, NOT_FOUND);
       }
     }
   }
