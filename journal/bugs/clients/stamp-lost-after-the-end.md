@@ -18,5 +18,7 @@ The fault harness took each of those errors for a stamp that was rightly withhel
 
 **What is left.** A writer in `run` has no snapshot stamp after its commit, unless Java's rule covers it. Programs keep a writer for its commit's stamp, as the night does, and nothing tells those from one that will look.
 A Java reader that escapes in another way than by being returned can still get `Conflict`.
+A leader that takes over a second to answer counts as silent. On five starved nodes with splits and a jumping clock, that alone withheld up to four stamps in 45 s.
+Beside a silent shard, a Java callback that asked got an `IllegalStateException` about blocking calls. It now gets `UnavailableException`.
 
 **Tests.** `test_a_stamp_is_there_after_the_end_though_what_was_read_has_changed` on 17 real shards, the rest of `test_strong_stamp.py`, `TrailingSnapshotTest`, `StrongStampTest.aCommitThatShowsItsSnapshotConfirmsItUnlessAShardIsSilent`, and the campaign.

@@ -26,5 +26,7 @@ Transactions that read and write one entity [take turns](../../design/lock-table
 **Since then** the client [keeps the excess back](../../design/client-backlog.md), and needs no grace.
 
 **Tests.** The Java client's `BacklogTest`.
+In the simulation, a tenth of those errors are `OUTCOME_UNKNOWN` (490 of 5,155 on seed 1). The commit gets no answer from its overloaded node, and neither does the question about its outcome before the client's timeout. A later question settles it.
+
 What is open is marked as expected to fail in `SlowNodesTest.nothingIsRefusedWhenALeaderIsKilledAtTheirCapacity` and `ContentionTest.transactionsThatComeFasterThanOneEntityServesThemAreNotRefused`.
 The first needs a cold successor: with a warm one, the simulated nodes refused nothing, even at their full capacity.

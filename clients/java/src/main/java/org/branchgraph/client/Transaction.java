@@ -315,6 +315,10 @@ public final class Transaction implements AutoCloseable {
       }
     }
     long stamp = snapshotSoFar();
+    if (conversation.snapshotMayTrail() && Futures.isInCallback()) {
+      throw new UnavailableException(
+          "not all shards have confirmed the snapshot's stamp, and a callback cannot wait for them");
+    }
     return conversation.snapshotMayTrail() ? Futures.await(conversation::confirmedSnapshot) : stamp;
   }
 

@@ -104,6 +104,17 @@ class TrailingSnapshotTest {
   }
 
   @Test
+  void besideASilentShardItIsToldThatTheStampIsUnavailable() {
+    hasSilentShard = true;
+
+    var stamp =
+        main.runAsync(
+            Isolation.STRONG, tx -> tx.getAsync("gauge", false).thenApply(any -> tx.snapshot()));
+
+    assertThatThrownBy(stamp::join).hasCauseInstanceOf(UnavailableException.class);
+  }
+
+  @Test
   void aLoneQuerysStampIsConfirmedWhenItIsLookedAt() {
     hasSilentShard = true;
     QueryResult result = main.query("RETURN 1", Map.of());
