@@ -10,6 +10,6 @@
 
 **Cost.** Slow jobs now run side by side, each charged to the heap's budget.
 
-**Still so.** One call publishes all of an origin's runs, so a mirror whose shard is lost can delay the same partner's other syncs. A job that got the [budget's last room](../../../docs/design/load.md#memory) keeps that turn while it waits for a shard. Both were read, not tried.
+**Still so.** A job that got the [budget's last room](../../../docs/design/load.md#memory) keeps that turn while it waits for a shard. That was read, not tried.
 
 **Test.** `StuckJobsTest` has one for each gate, and `JobGateTest` has the bounds. `ArchitectureTest` lists who may use a plain gate.

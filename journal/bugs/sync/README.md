@@ -105,6 +105,7 @@
 | [stamps-misorder-backups](stamps-misorder-backups.md) | After a backup under a clock that was ahead, a restore takes a stale backup |
 | [store-error-ends-a-chain](store-error-ends-a-chain.md) | Four seconds of S3 errors turned an incremental backup into a full one |
 | [streamed-forks-unreadable](streamed-forks-unreadable.md) | A cut-off node could not read the forks made just before the cut |
+| [stuck-mirror-holds-up-its-partner](stuck-mirror-holds-up-its-partner.md) | A mirror on a lost shard held up its partner's other syncs |
 | [sync-after-cold-copy](sync-after-cold-copy.md) | Syncs and backups built on a history that the source had lost |
 | [sync-builds-on-revived-copy](sync-builds-on-revived-copy.md) | After a revival on a partner, syncs built on a copy that had lost records |
 | [sync-gives-up-in-a-long-outage](sync-gives-up-in-a-long-outage.md) | A sync gives up if a cluster has no majority for two minutes |

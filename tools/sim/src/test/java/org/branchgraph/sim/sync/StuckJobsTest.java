@@ -1,10 +1,12 @@
 package org.branchgraph.sim.sync;
 
+import org.branchgraph.pump.Remote;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -73,25 +75,10 @@ class StuckJobsTest {
       site =
           new Site(world, SimSpec.of(4).withLanes(2).withRules(rules -> rules.setBalance(false)));
       site.branch("main").forkMany(List.of("far", "near", "study"), 0);
-      int far = site.branch("far").id();
-      // In this order its shard has no child, whose log would begin in its journal.
-      for (long position : List.of(Keys.firstPosition(far + 1), Keys.firstPosition(far))) {
-        if (site.cluster.shardAt(position).getFrom() != position) {
-          site.cluster.splitAt(position);
-        }
-      }
+      shard = isolate(site, "far");
       List.of("far", "near", "study").forEach(name -> site.populate(name, name, 20));
       site.cluster.awaitHealthy();
-      shard = site.cluster.shardAt(Keys.firstPosition(far)).getId();
-      Shard row = site.cluster.leaderOf(0).gateway().catalog().view().shardsOf(far).getFirst();
-      node =
-          site.cluster.nodes().stream()
-              .filter(
-                  each ->
-                      row.getMembersList().stream()
-                          .noneMatch(member -> member.getNode().equals(each.address())))
-              .findFirst()
-              .orElseThrow();
+      node = outsider(site, "far");
       client = site.cluster.client(node).withTimeout(120_000);
     }
 
@@ -255,6 +242,71 @@ class StuckJobsTest {
                               .getRun());
                   return () -> scene.client.call(SyncSourceGrpc.getCutChunksMethod(), cut.build());
                 }));
+  }
+
+  @Test
+  void syncsOfThePartnerOfAStuckMirror() {
+    Pair.play(
+        SEEDS,
+        SimSpec.of(4).withRules(rules -> rules.setBalance(false)),
+        pair -> {
+          pair.source.branch("main").forkMany(List.of("far", "near"), 0);
+          pair.sync(0, "main", "far", "near");
+          long since = pair.target.branch("origin/far").latestStamp();
+          int shard = isolate(pair.target, "origin/far");
+          List.of("far", "near").forEach(name -> pair.source.populate(name, name, 20));
+          // All of its chunks are in, so whoever settles next is to publish it.
+          pair.partner.apply(pair.export(since, 4, "far").chunks());
+          assertThat(pair.target.graph("origin/far").entities()).as("what is published").hasSize(1);
+          Remote target = pair.target.cluster.client(outsider(pair.target, "origin/far")).remote();
+          var silent = new AtomicBoolean(true);
+          List<String> nodes = pair.target.cluster.nodes().stream().map(SimNode::address).toList();
+          pair.world
+              .network()
+              .tap(
+                  (from, to, frame) ->
+                      silent.get() && nodes.contains(to) && Frames.isRequest(frame) && Frames.slot(frame) == shard
+                          ? SimNetwork.Tap.DROP
+                          : 0);
+
+
+          Promise<Done> other = pair.world.start(() -> pair.pump.sync(target, "", List.of("near"), 0, _ -> {}));
+
+          assertThat(other.endsBy(pair.world.lane().deadline(PROMPT_MILLIS)))
+              .as("the healthy sync has ended")
+              .isTrue();
+          other.await();
+          pair.assertMirrored("near");
+          silent.set(false);
+          pair.partner.settle(List.of());
+          pair.assertMirrored("far");
+        });
+  }
+
+  /** A node without a replica of the branch, so that all of its calls for that cross the network. */
+  private static SimNode outsider(Site site, String branch) {
+    int id = site.branch(branch).id();
+    Shard row = site.cluster.leaderOf(0).gateway().catalog().view().shardsOf(id).getFirst();
+    return site.cluster.nodes().stream()
+        .filter(
+            each ->
+                row.getMembersList().stream()
+                    .noneMatch(member -> member.getNode().equals(each.address())))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Gives the branch a shard of its own, and returns that. */
+  private static int isolate(Site site, String branch) {
+    int id = site.branch(branch).id();
+    // In this order its shard has no child, whose log would begin in its journal.
+    for (long position : List.of(Keys.firstPosition(id + 1), Keys.firstPosition(id))) {
+      if (site.cluster.shardAt(position).getFrom() != position) {
+        site.cluster.splitAt(position);
+      }
+    }
+    site.cluster.awaitHealthy();
+    return site.cluster.shardAt(Keys.firstPosition(id)).getId();
   }
 
   @Test

@@ -1,5 +1,16 @@
 package org.branchgraph.core.sync.receive;
 
+import org.branchgraph.core.shard.StatusRequest;
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.ReplicaStatus;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.catalog.Shard;
+import java.util.stream.Stream;
+import java.util.function.Function;
+import java.util.Objects;
+import java.util.Map;
+import java.util.HashSet;
+import com.google.common.collect.Maps;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import java.util.ArrayList;
@@ -57,6 +68,8 @@ public final class Settler {
   private static final int CHUNK_RECORDS = 10_000;
   private static final int CHUNKS_PER_CATCH_UP = 8;
 
+  private static final long PROBE_MILLIS = 500;
+
   private record Spooled(Arrival arrival, ChunkReceipt receipt) {}
 
   private final Catalog catalog;
@@ -71,6 +84,9 @@ public final class Settler {
   private final String origin;
   private final List<Arrival> arrivals;
   private final Deadline deadline;
+
+  /** The caller waits for the runs of these, however long their shards take. */
+  private final Set<SourceBranch> awaited = new HashSet<>();
 
   public Settler(
       Catalog catalog,
@@ -101,6 +117,7 @@ public final class Settler {
   }
 
   public SettleResult settle(SettleRequest request) {
+    request.getRunsList().forEach(run -> awaited.addAll(List.of(run.getBranch(), run.getBase())));
     SettleResult.Builder result = SettleResult.newBuilder();
     if (publish()
         || erase()
@@ -124,7 +141,7 @@ public final class Settler {
 
   private boolean publish() {
     List<Arrival> complete =
-        some(each -> each.isWritable() && Arrival.gaps(each.written()).isEmpty());
+        unstuck(each -> each.isWritable() && Arrival.gaps(each.written()).isEmpty());
     if (complete.isEmpty()) {
       return false;
     }
@@ -149,7 +166,7 @@ public final class Settler {
   }
 
   private boolean erase() {
-    List<Arrival> erasing = some(each -> each.isPlaced() && each.delivery().getErasing());
+    List<Arrival> erasing = unstuck(each -> each.isPlaced() && each.delivery().getErasing());
     erasing.forEach(each -> writer(each).erase(deadline));
     return book(erasing, Bookings::erased);
   }
@@ -189,7 +206,7 @@ public final class Settler {
 
   private boolean unspool() {
     List<Spooled> due = new ArrayList<>();
-    for (Arrival arrival : some(each -> each.delivery().getSpool() != 0 && each.isWritable())) {
+    for (Arrival arrival : unstuck(each -> each.delivery().getSpool() != 0 && each.isWritable())) {
       orDrop(
               arrival,
               () -> inbox.spoolOf(arrival, deadline).unwritten(CHUNKS_CONSIDERED - due.size()))
@@ -221,11 +238,11 @@ public final class Settler {
 
   private boolean catchUp() {
     List<Copies.Held> owing =
+        unstuck(
         Copies.under(catalogView, origin).stream()
             .filter(each -> !each.copy().getOwedTo().isEmpty())
             .filter(each -> mayWrite(each.copy().getOwedTo()))
-            .limit(CHUNKS_PER_ROUND)
-            .toList();
+            .toList(), each -> each.copy().getSource(), this::layersOf).limit(CHUNKS_PER_ROUND).toList();
     Parallel.map(
         router.lane(),
         // Two that owe the same mirror would take it from each other in turn.
@@ -336,6 +353,46 @@ public final class Settler {
 
   private List<Arrival> some(Predicate<Arrival> due) {
     return arrivals.stream().filter(due).limit(RUNS_PER_ROUND).toList();
+  }
+
+  /** As {@link #some}, for a step that needs their shards. */
+  private List<Arrival> unstuck(Predicate<Arrival> due) {
+    return unstuck(
+            arrivals.stream().filter(due).toList(),
+            each -> each.run().getBranch(),
+            each -> Stream.of(each.delivery().getLayer(), each.delivery().getSpool()))
+        .limit(RUNS_PER_ROUND)
+        .toList();
+  }
+
+  /** Leaves out the work for other branches than the caller's if it needs a silent shard. */
+  private <T> Stream<T> unstuck(
+      List<T> work, Function<T, SourceBranch> branch, Function<T, Stream<Integer>> layers) {
+    Function<T, Stream<Integer>> shards =
+        each ->
+            Origins.isRestoring(origin) || awaited.contains(branch.apply(each))
+                ? Stream.empty()
+                : layers.apply(each).flatMap(this::shardsUnder);
+    Deadline soon = deadline.within(PROBE_MILLIS);
+    Map<Integer, Promise<ReplicaStatus>> answers =
+        Maps.toMap(
+            work.stream().flatMap(shards).distinct().toList(),
+            shard ->
+                router.lane().spawn(() -> router.leaderCall(shard, ShardCalls.LEADER_STATUS, StatusRequest.getDefaultInstance(), soon)));
+    Set<Integer> silent = Set.copyOf(Maps.filterValues(answers, answer -> answer.settle() != null).keySet());
+    return work.stream().filter(each -> shards.apply(each).noneMatch(silent::contains));
+  }
+
+  /** Those of the layer and of its ancestors. */
+  private Stream<Integer> shardsUnder(int layer) {
+    return Stream.iterate(catalogView.branch(layer), Objects::nonNull, each -> catalogView.branch(each.getParent()))
+        .flatMap(each -> catalogView.shardsOf(each.getId()).stream())
+        .map(Shard::getId);
+  }
+
+  private Stream<Integer> layersOf(Copies.Held owing) {
+    Branch mirror = catalogView.branchNamed(owing.copy().getOwedTo());
+    return mirror == null ? Stream.empty() : Stream.of(owing.layer(), mirror.getId());
   }
 
   private RunWriter writer(Arrival arrival) {
