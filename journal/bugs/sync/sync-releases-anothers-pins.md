@@ -10,6 +10,6 @@
 
 **Rejected.** Planning anew after `Expired`: frequent small syncs would starve a long one, and the snapshot may be pruned by then.
 
-**Cost.** A sync that died, or whose command is of 0.4.1, keeps its pins until the first sync that ends an hour after it last read. A deleted branch that it was to send is erased up to a day later.
+**Cost.** A sync that died, or whose command is of 0.4.1, keeps its pins until the first sync that ends an hour after it last read. A deleted branch that it was to send is erased up to an hour later. At first that was the day of backups, also after each successful sync by a command of 0.4.1; a model that reviewed the fix found it.
 
 **Test.** `OverlappingSyncsTest`.

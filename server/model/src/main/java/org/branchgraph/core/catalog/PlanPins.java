@@ -16,6 +16,9 @@ public final class PlanPins {
   /** Nothing says that one has failed, so it counts as running for this long after it last read. */
   public static final long LIFETIME = 24 * 3600 * Stamps.SECOND;
 
+  /** The same for a direct sync, whose next run makes a plan of its own. */
+  public static final long SYNC_LIFETIME = 3600 * Stamps.SECOND;
+
   private static final long RENEWAL_PERIOD = 600 * Stamps.SECOND;
 
   /** Keyed by a plan's time: about when it last read a chunk. */
@@ -30,10 +33,10 @@ public final class PlanPins {
     return mark > key.lastIndexOf('/') ? HexFormat.fromHexDigitsToLong(key.substring(mark + 1)) : 0;
   }
 
-  /** Whether an unfinished plan that was active after the stamp reads the branch. */
-  public static boolean hold(CatalogView catalog, int branch, long after) {
+  /** Whether an unfinished plan that counts as running reads the branch. */
+  public static boolean hold(CatalogView catalog, int branch, Ages ages) {
     return catalog.rows(CatalogTable.PINS, branch + Pins.SYNC).keySet().stream()
-        .anyMatch(key -> activeAt(catalog, begunAt(key)) > Math.max(0, after));
+        .anyMatch(key -> activeAt(catalog, begunAt(key)) > Math.max(0, ages.ago(Pins.isOwnedBy(key, Pins.SYNC + "files/") ? LIFETIME : SYNC_LIFETIME)));
   }
 
   public static long activeAt(CatalogView catalog, long plan) {

@@ -1,5 +1,9 @@
 package org.branchgraph.sim.sync;
 
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.catalog.Catalog;
+import java.util.HexFormat;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.MethodDescriptor;
@@ -64,12 +68,46 @@ class OverlappingSyncsTest {
         });
   }
 
+  @Test
+  void aSyncThatDiedKeepsADeletedBranchForAnHourOnly() {
+    Pair.play(
+        2,
+        SPEC,
+        pair -> {
+          Site site = pair.source;
+          int study = site.branch("main").fork("study").id();
+          site.populate("study", "s", 20);
+          pair.syncAndDie(4, 2, "study");
+          site.client.deleteBranch("study");
+          site.age();
+          assertThat(pins(site, study + "/")).as("the pins at first").isNotEmpty();
+
+          site.changeCatalog(OverlappingSyncsTest::makePlansAnHourOlder);
+          site.age();
+
+          assertThat(pins(site, study + "/")).as("the pins after an hour").isEmpty();
+        });
+  }
+
+  private static void makePlansAnHourOlder(Catalog.Update update) {
+    for (String key : update.rows(CatalogTable.PINS, "").keySet()) {
+      long plan = PlanPins.begunAt(key);
+      if (plan != 0) {
+        String earlier = HexFormat.of().toHexDigits(plan - 3600 * Stamps.SECOND);
+        update.movePin(key, key.substring(0, key.lastIndexOf(PlanPins.MARK) + 1) + earlier);
+      }
+    }
+  }
+
+  private static Set<String> pins(Site site, String prefix) {
+    return site.cluster.node(0).gateway().catalog().view().rows(CatalogTable.PINS, prefix).keySet();
+  }
+
   private static void syncBesideAnother(Pair pair, String... branches) {
     pumpThatPauses(pair, () -> pair.sync(0, "main"))
         .sync(pair.target.client.remote(), "", List.of(branches), 0, _ -> {});
     pair.assertMirrored(branches);
-    var pins = pair.source.cluster.node(0).gateway().catalog().view().rows(CatalogTable.PINS, "");
-    assertThat(pins.keySet()).as("pins of plans").allMatch(key -> PlanPins.begunAt(key) == 0);
+    assertThat(pins(pair.source, "")).as("pins of plans").allMatch(key -> PlanPins.begunAt(key) == 0);
   }
 
   /** It does something else between its first plan and its first chunk. */

@@ -66,11 +66,11 @@ public final class Burials {
   public void run() {
     CatalogView catalogView = catalog.view();
     long now = clock.now();
-    long mourned = Ages.now(catalog, clock).ago(MOURNING);
-    long givenUp = Ages.now(catalog, clock).ago(PlanPins.LIFETIME);
+    Ages ages = Ages.now(catalog, clock);
+    long mourned = ages.ago(MOURNING);
     Milestone erased = Milestone.newBuilder().setStamp(now).build();
     advance(
-        router.lane().offload(() -> erasable(catalogView, givenUp)).await(),
+        router.lane().offload(() -> erasable(catalogView, ages)).await(),
         LayerState.Life.DROPPED,
         (update, layers) -> {
           for (int layer : layers) {
@@ -102,7 +102,7 @@ public final class Burials {
   }
 
   /** Forks come before their parents. */
-  private static List<Integer> erasable(CatalogView catalog, long givenUp) {
+  private static List<Integer> erasable(CatalogView catalog, Ages ages) {
     Collection<Branch> all = catalog.branches().toList();
     List<Branch> standing = all.stream().filter(branch -> !isErased(catalog, branch)).toList();
     Multiset<Integer> forks = HashMultiset.create(Lists.transform(standing, Branch::getParent));
@@ -111,7 +111,7 @@ public final class Burials {
     for (Branch leaf : standing.stream().filter(each -> !forks.contains(each.getId())).toList()) {
       Branch branch = leaf;
       while (branch != null
-          && isUnneeded(branch, catalog, givenUp)
+          && isUnneeded(branch, catalog, ages)
           && !forks.contains(branch.getId())) {
         erasable.add(branch.getId());
         forks.remove(branch.getParent());
@@ -121,9 +121,9 @@ public final class Burials {
     return erasable;
   }
 
-  private static boolean isUnneeded(Branch branch, CatalogView catalog, long givenUp) {
+  private static boolean isUnneeded(Branch branch, CatalogView catalog, Ages ages) {
     return Rebases.mayBeErased(branch, catalog)
-        && (Purges.covers(branch) || !PlanPins.hold(catalog, branch.getId(), givenUp))
+        && (Purges.covers(branch) || !PlanPins.hold(catalog, branch.getId(), ages))
         && !Pins.lingerOn(catalog, branch)
         && catalog.rows(CatalogTable.PINS, branch.getId() + Pins.MERGE).isEmpty();
   }

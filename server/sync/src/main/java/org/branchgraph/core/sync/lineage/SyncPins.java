@@ -33,7 +33,6 @@ import org.branchgraph.core.catalog.PlanPins;
 import org.branchgraph.core.catalog.Revoked;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Limits;
-import org.branchgraph.core.runtime.Stamps;
 
 /**
  * The stamps that a source keeps readable for one partner, or for files: each run's last stamp,
@@ -54,11 +53,6 @@ public final class SyncPins {
 
   /** Nothing says which exports were applied, or by how many partners. */
   private static final int EXPORTS_KEPT = 4;
-
-  /**
-   * A sync that has not read for so long has ended. A younger stamp may be of a run yet to begin.
-   */
-  private static final long GRACE = 3600 * Stamps.SECOND;
 
   /** So that a command that fails again and again cannot fill the catalog. */
   private static final int PLANS_RUNNING_MAX = 32;
@@ -222,7 +216,8 @@ public final class SyncPins {
     Descents descents = new Descents(update.unguarded());
     SetMultimap<List<Object>, Long> newer = HashMultimap.create();
     Ages ages = Ages.at(update.unguarded(), now);
-    long recent = ages.ago(GRACE);
+    // A younger stamp may be of a run yet to begin.
+    long recent = ages.ago(PlanPins.SYNC_LIFETIME);
     Map<String, Pin> pins = afterFinishing(holdings.getFinishedPlan());
     Set<Long> running =
         plansActiveAfter(isForFiles() ? ages.ago(PlanPins.LIFETIME) : recent, pins.keySet());
