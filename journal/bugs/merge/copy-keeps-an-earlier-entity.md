@@ -12,10 +12,12 @@ A merge that hands on a collected entity writes a header that has neither date. 
 
 **Ways not taken.** The receiver could clear old remains when a new header arrives. That costs a read for each entity of a sync, and mends no backup that exists. Pruning could leave tombstones for the next sweep to repeat, which would keep every key of all garbage for good.
 
-**What is not told apart.** Both tests miss old remains if they have a new stamp, or lie under a `put`, and the second entity was also swept together with one that is as old as the first. I have not staged that.
+**`since` was not enough.** It is that of the oldest entity in a sweep's component. A model that tested the fix had the second weir swept with a pond as old as the first, and got the first one's content after a reset and after a `put`. Two `put`s needed no pond, since the sweep between them took its `since` from the old remains.
+So the stamp now decides wherever it can. A reset, revert, pick or rebase no longer writes such remains again (`Rebirth.areStale`). A `put` stores when the header under it was written, and the next `put` hands that on (`FormerHeader`). The stamp of the former header would not do: after two `put`s it is that of the first of them, and the entity's own remains are older.
+Release 0.4.1 reads past the new field. For what that release has put or written again, `since` is still all there is.
 
 **Not a bug.** An entity that is `put` on remains, collected again and brought back by a merge shows the first one's props and content. That is what the history gives without collection, where the `put` was an update. The opposite merge writes nothing, so the entity stays as its branch shows it.
 
-**Cost.** A merge reads the target's stored body for each header that it hides.
+**Cost.** A merge reads the target's stored body for each header that it hides, and three more records of each entity whose remains it writes again.
 
-**Test.** `PrunedRemainsTest`, the first four.
+**Test.** `PrunedRemainsTest`, up to `putOnRemains…`.

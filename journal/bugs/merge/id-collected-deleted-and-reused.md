@@ -21,3 +21,17 @@ I also let the mark of any snapshot end the rules. `ReturnsAfterDeletionTest` th
 
 **Runs.** Before the fix, 14 of 200 fresh seeds of `StoryTwinsTest` failed. On 100 fresh histories of `MergeTwinsTest`, half varied and half with resets, the collecting clusters listed 1,847 conflicts both before and after, and none failed.
 Seed 182 of `NamesakeTwinsTest` fails with and without it: picking a commit that creates and deletes a collected id leads to an `entity` conflict too many.
+
+## A deletion that the sweep passed over
+
+**Found by** a model that played `StoryTwinsTest` on 200 fresh seeds: 760004, 760028 and 760029 missed a conflict, and gave another graph than the twin.
+
+**Cause.** A fork deleted an entity that it still had, and then merged the branch that had collected it. That merge leaves the deletion's mark, and took its meaning from the source's mark. There was none, so it said that a namesake had been deleted. Whoever then used the id again seemed never to have seen the old entity.
+
+**Fix.** The mark says that the collected entity was deleted if the source has its remains, and no later deletion. It costs one more record read for each such entity.
+
+**Test.** Two more stories in `StoriesTest.entityThatIsMadeAfterSuchADeletionMergesAsWithoutCollection`.
+
+## Still open
+
+A commit that creates and deletes an entity under a collected id leaves tombstones over the remains. A pick of it repeats that as a deletion of the collected entity, and a second pick can then list an `entity` conflict that a history without the old entity lacks. `NamesakeTwinsTest` has seed 182 as a marked test. The same steps with one id list none, so a link from another reused id seems to be needed; that was not traced further.

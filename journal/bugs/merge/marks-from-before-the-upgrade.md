@@ -19,6 +19,8 @@ The rules ask for the date of the sweep, and not of the mark. A merge copies a w
 
 **Cost.** False conflicts over what was collected before that stamp, in the first two cases. Sides that parted before it take one more pass over the source's changes, and a read of the incoming links of each entity that it has made or deleted.
 
-**What is not covered.** Only the layers of the merge's own snapshots are asked. A wrong mark that a merge has carried from an old mirror into a new cluster's branch is trusted there, if the sweep was that cluster's own.
+**A mark that travels.** Only the layers of the merge's own snapshots are asked. So a wrong mark that a merge had carried from an old partner's mirror into a new cluster's branch was trusted there, and a second fork's entity overwrote the first without a conflict. A model that tested the fix staged it.
+Such a merge now leaves a second mark on the entity, `Rebirth.doubt`, which merges, picks and rebases hand on. Raising the stamp of the whole target was weighed: one study from an old partner would then have brought false conflicts over all that `main` had ever collected.
+It costs one more read for each batch of entities that a merge brings back.
 
-**Test.** `ReplaysOverRemainsTest`, the three with `Upgrade` in their names. Each runs before the upgrade, after it, and after a restore.
+**Test.** `ReplaysOverRemainsTest`, the three with `Upgrade` in their names. Each runs before the upgrade, after it, and after a restore. `soDoesOneThatWasMergedOnAnOldPartner` has the mark that travels.

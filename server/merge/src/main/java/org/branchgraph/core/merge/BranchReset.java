@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import java.util.HashSet;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -47,7 +48,7 @@ record BranchReset(
     while (pages.hasNext()) {
       List<Span> contents = new ArrayList<>();
       List<Version> collected = new ArrayList<>();
-      List<RecordChange> changes = withoutSevered(withoutLastingDeletions(pages.next().list()));
+      List<RecordChange> changes = withoutOutdated(withoutLastingDeletions(pages.next().list()));
       List<String> touched = new ArrayList<>();
       markIncarnations(changes);
       Set<ByteString> unlinked = unlinked(changes);
@@ -96,18 +97,23 @@ record BranchReset(
     }
   }
 
-  /** With a new stamp, such remains would seem later than the deletion of their far end. */
-  private List<RecordChange> withoutSevered(List<RecordChange> changes) {
-    List<ByteString> links =
+  /**
+   * With a new stamp, a link's remains would seem later than the deletion of its far end, and an
+   * earlier entity's would pass for the later one's.
+   */
+  private List<RecordChange> withoutOutdated(List<RecordChange> changes) {
+    List<ByteString> remains =
         changes.stream()
-            .filter(each -> each.part() == Part.OUT && !each.remainsAfter().isEmpty())
+            .filter(each -> !each.remainsAfter().isEmpty())
             .map(RecordChange::key)
             .toList();
-    Set<ByteString> severed = Set.copyOf(storedSource.withFate(links, LinkFate.SEVERED));
+    List<ByteString> links = remains.stream().filter(key -> Keys.part(key) == Part.OUT).toList();
+    Set<ByteString> outdated = new HashSet<>(storedSource.withFate(links, LinkFate.SEVERED));
+    outdated.addAll(StoredSides.staleAmong(storedSource.stored(), remains));
     return changes.stream()
         .map(
             each ->
-                severed.contains(each.key())
+                outdated.contains(each.key())
                     ? new RecordChange(each.key(), each.before(), null)
                     : each)
         .toList();

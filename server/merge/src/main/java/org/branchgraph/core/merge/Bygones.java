@@ -95,6 +95,12 @@ final class Bygones {
     return stamp <= marksSince;
   }
 
+  /** The source's marks are doubted up to this stamp; 0 if the target's are as well. */
+  long doubtedInSourceAlone() {
+    long until = source.marksSince();
+    return until > target.marksSince() ? until : 0;
+  }
+
   boolean partedBeforeMarks() {
     return partedAt != 0 && isBeforeMarks(partedAt);
   }
@@ -318,6 +324,7 @@ final class Bygones {
           }
         });
     Function<String, Version> revivals = stored(side, made, Rebirth::revival);
+    Function<String, Version> doubts = stored(side, made, Rebirth::doubt);
     Function<String, Version> puts = stored(side, made, Rebirth::mark);
     Function<String, Version> deletions = stored(side, made, Rebirth::deletion);
     return ImmutableMap.copyOf(
@@ -330,7 +337,7 @@ final class Bygones {
                     ? Use.DELETED
                     : Use.OTHER;
               } else if (isPartOf(revivals.apply(id), header)) {
-                return isBeforeMarks(sweep) ? Use.MERGED : Use.OTHER;
+                return isBeforeMarks(sweep) || isPartOf(doubts.apply(id), header) ? Use.MERGED : Use.OTHER;
               } else if (deletes(deletions.apply(id), sweep)) {
                 return Use.REPLACED;
               }

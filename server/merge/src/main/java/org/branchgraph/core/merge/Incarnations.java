@@ -1,5 +1,7 @@
 package org.branchgraph.core.merge;
 
+import java.util.stream.Stream;
+import java.util.TreeSet;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.List;
@@ -19,8 +21,10 @@ import org.branchgraph.core.graph.Version;
  * it was deleted and not pruned, or that it has returned and is no namesake. See {@link Rebirth}.
  *
  * @param marksDeletions whether the cluster's version allows that
+ * @param doubtedUntil the source's marks of sweeps up to this stamp may be wrong, which later merges
+ *     of the target would not know; 0 if there are none such
  */
-record Incarnations(Past source, Past target, boolean marksDeletions, long now, Edits edits) {
+record Incarnations(Past source, Past target, boolean marksDeletions, long doubtedUntil, long now, Edits edits) {
   /**
    * A side as it is stored.
    *
@@ -72,10 +76,18 @@ record Incarnations(Past source, Past target, boolean marksDeletions, long now, 
   void passedOver(List<String> ids) {
     if (marksDeletions) {
       Set<String> marked = target.withMark(ids, Rebirth::deletion);
-      Set<String> collected = source.where(ids, Rebirth::deletion, Rebirth::deletesCollected);
-      ids.stream()
-          .filter(id -> !marked.contains(id))
-          .forEach(id -> edits.write(Rebirth.deleted(id, now, collected.contains(id))));
+      List<String> unmarked = ids.stream().filter(id -> !marked.contains(id)).toList();
+      Function<ByteString, Version> inSource =
+          StoredSides.lookUp(
+              source.stored(),
+              unmarked.stream().flatMap(id -> Stream.of(Keys.header(id), Rebirth.deletion(id))).toList());
+      for (String id : unmarked) {
+        Version header = inSource.apply(Keys.header(id));
+        Version mark = inSource.apply(Rebirth.deletion(id));
+        // Unless the source has deleted a namesake since, the target deleted what that collected.
+        boolean isLast = Remains.areIn(header) && (!Remains.areIn(mark) || Remains.sweptAt(mark) < Remains.sweptAt(header));
+        edits.write(Rebirth.deleted(id, now, isLast || Rebirth.deletesCollected(mark)));
+      }
     }
   }
 
@@ -97,6 +109,18 @@ record Incarnations(Past source, Past target, boolean marksDeletions, long now, 
         edits.write(Records.of(Rebirth.revival(id), ByteString.EMPTY));
       }
     }
+    handOnDoubts(doubtedUntil == 0 ? again : ids);
+  }
+
+  /** Takes entities that have come from the source. */
+  void handOnDoubts(List<String> ids) {
+    Set<String> doubted = new TreeSet<>(source.where(ids, Rebirth::doubt, Version::hasValue));
+    if (doubtedUntil != 0) {
+      Set<String> marked = source.where(ids, Rebirth::revival, Version::hasValue);
+      Map<String, Long> swept = source.lastSweeps().apply(ids.stream().filter(marked::contains).toList());
+      marked.stream().filter(id -> swept.getOrDefault(id, 0L) <= doubtedUntil).forEach(doubted::add);
+    }
+    doubted.forEach(id -> edits.write(Records.of(Rebirth.doubt(id), ByteString.EMPTY)));
   }
 
   Set<String> onceSweptInSource(List<String> ids) {

@@ -246,7 +246,7 @@ final class Merge {
             new Severances.Side(reads, uncollected, stored(() -> source), () -> source),
             remains -> uncollected.withContent(source, remains, deadline.get()),
             undoneDeletions(),
-            incarnations(source, edits),
+            incarnations(source, 0, edits),
             edits);
     try (PaidChanges changes =
         pager.records(reads.delta(targetRead.get(), source, Part::isOwned))) {
@@ -259,11 +259,12 @@ final class Merge {
     return edits;
   }
 
-  private Incarnations incarnations(View source, Edits edits) {
+  private Incarnations incarnations(View source, long doubtedUntil, Edits edits) {
     return new Incarnations(
         reads.past(() -> source),
         reads.past(targetRead),
         ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view()),
+        doubtedUntil,
         clock.now(),
         edits);
   }
@@ -342,6 +343,7 @@ final class Merge {
     Bygones bygones = bygones(source, views);
     Sides sides = sides(source, views, stored, bygones);
     Edits edits = new Edits(outcome);
+    Incarnations incarnations = incarnations(source, bygones.doubtedInSourceAlone(), edits);
     lateProps = new LateTargetProps(sides, conflicts, edits);
     Picks picks = Picks.of(request.getOnly(), sides);
     listDoubts(source, views.getFirst(), exchangedUntil, picks);
@@ -357,7 +359,7 @@ final class Merge {
               edits,
               memory,
               reroutes(source, views, sides, picks, edits, memory),
-              incarnations(source, edits),
+              incarnations,
               severances(source, sides, bygones, edits),
               Bases.lackOldImports(catalog.view(), source, views));
       List<Version> formerLinks = new ArrayList<>();
@@ -406,9 +408,10 @@ final class Merge {
         if (kind() != MergeKind.MERGE && !isLimited() && !isStopped()) {
           visibility.rebury(reads, source, edits, memory);
         }
+        Iterables.partition(visibility.revival().revived(), MergeSide.SPANS_PER_READ).forEach(incarnations::handOnDoubts);
         undone.markUndone(outcome.written(), edits);
         if (!isPartial()) {
-          visibility.markPassedOver(incarnations(source, edits));
+          visibility.markPassedOver(incarnations);
         }
       }
     }

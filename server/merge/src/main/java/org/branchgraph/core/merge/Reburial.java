@@ -212,12 +212,16 @@ final class Reburial {
         .forEach(
             bodies,
             true,
-            records ->
+            records -> {
+                Set<ByteString> stale =
+                    StoredSides.staleAmong(
+                        stored.source(), records.stream().filter(Remains::areIn).map(each -> Records.detached(each).getKey()).toList());
                 records.stream()
-                    .filter(Reburial::holdsValue)
+                    .filter(each -> holdsValue(each) && !stale.contains(each.getKey()))
                     // A revert leaves a new mark, which an earlier one must not replace.
                     .filter(each -> kind != MergeKind.REVERT || !Rebirth.isDeletion(each.getKey()))
-                    .forEach(this::copy));
+                    .forEach(this::copy);
+            });
   }
 
   private void copyLinks(List<ByteString> keys) {

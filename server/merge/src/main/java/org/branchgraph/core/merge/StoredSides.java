@@ -1,5 +1,11 @@
 package org.branchgraph.core.merge;
 
+import org.branchgraph.core.graph.Rebirth;
+import org.branchgraph.core.graph.Part;
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.Set;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.List;
@@ -38,6 +44,22 @@ record StoredSides(List<MergeSide> bases, MergeSide source, MergeSide target) {
   /** Those of the entities whose headers pass the test. */
   List<String> where(Collection<String> ids, Predicate<Headers> test) {
     return headers(ids).stream().filter(test).map(Headers::id).toList();
+  }
+
+  /** Those of the keys under which the side has {@linkplain Rebirth#areStale stale} remains. */
+  static Set<ByteString> staleAmong(MergeSide side, List<ByteString> keys) {
+    List<ByteString> inBodies =
+        keys.stream().filter(key -> Keys.part(key).isBody() && Keys.part(key) != Part.HEADER).toList();
+    Function<ByteString, Version> stored =
+        lookUp(
+            side,
+            inBodies.stream()
+                .flatMap(key -> Stream.concat(Stream.of(key), Rebirth.keys(Keys.entity(key)).stream()))
+                .distinct()
+                .toList());
+    return inBodies.stream()
+        .filter(key -> Rebirth.areStale(stored.apply(key), Lists.transform(Rebirth.keys(Keys.entity(key)), stored::apply)))
+        .collect(Collectors.toSet());
   }
 
   static Function<ByteString, Version> lookUp(MergeSide side, List<ByteString> keys) {

@@ -22,6 +22,7 @@ public final class Rebirth {
   private static final String FORMER_HEADER = "\0header before put";
 
   private static final String REVIVAL = "\0revived by a merge";
+  private static final String DOUBT = "\0revived, or made anew";
   private static final String DELETION = "\0deleted";
 
   private static final Value OF_NAMESAKE = Value.newBuilder().setFlag(true).build();
@@ -44,6 +45,15 @@ public final class Rebirth {
 
   public static boolean isRevival(ByteString key) {
     return key.equals(revival(Keys.entity(key)));
+  }
+
+  /** A third, which says that the {@link #revival} mark came from a copy that may have it wrong. */
+  public static ByteString doubt(String id) {
+    return Keys.prop(id, DOUBT);
+  }
+
+  public static boolean isDoubt(ByteString key) {
+    return key.equals(doubt(Keys.entity(key)));
   }
 
   /**
@@ -88,8 +98,32 @@ public final class Rebirth {
     Version former = stored.getLast();
     long writtenAt = Remains.writtenAt(remains);
     return !Remains.areIn(former)
-        || writtenAt == 0
-        || writtenAt >= Remains.since(former.getRemains());
+        || (remains.getStamp() > firstWrittenAt(stored)
+            && (writtenAt == 0 || writtenAt >= Remains.since(former.getRemains())));
+  }
+
+  /**
+   * Whether they lie under a later entity that has been collected too. Under a new stamp they could
+   * pass for its own, so nothing may write them again.
+   */
+  public static boolean areStale(Version remains, List<Version> stored) {
+    return Remains.areIn(remains)
+        && (Remains.areIn(stored.getFirst()) || isMarked(stored))
+        && !isDeletion(remains.getKey())
+        && !isFormerHeader(remains.getKey())
+        && remains.getStamp() <= firstWrittenAt(stored);
+  }
+
+  /** When the header was written, or the first one under its puts; 0 if that is not known. */
+  private static long firstWrittenAt(List<Version> stored) {
+    if (!isMarked(stored)) {
+      return Remains.writtenAt(stored.getFirst());
+    }
+    return Remains.areIn(stored.getLast()) ? former(stored).getFirstWrittenAt() : 0;
+  }
+
+  private static FormerHeader former(List<Version> stored) {
+    return Protos.parse(FormerHeader.parser(), Remains.value(stored.getLast().getRemains()));
   }
 
   /**
@@ -114,16 +148,17 @@ public final class Rebirth {
     if (!isMarked(stored) || !Remains.areIn(stored.getLast())) {
       return own;
     }
-    Value former = Protos.parse(Value.parser(), Remains.value(stored.getLast().getRemains()));
-    Header both = Protos.parse(Header.parser(), former.getData().concat(own));
+    Header both = Protos.parse(Header.parser(), former(stored).getHeader().concat(own));
     return Records.headerValue(both.getType(), both.getPropsList());
   }
 
   /** What a put writes besides the new entity, if the stored header is remains. */
   public static List<Version> records(String id, List<Version> stored) {
     Version header = stored.getFirst();
+    FormerHeader kept =
+        FormerHeader.newBuilder().setHeader(header(stored)).setFirstWrittenAt(firstWrittenAt(stored)).build();
     Version former =
-        Records.of(Keys.prop(id, FORMER_HEADER), Value.newBuilder().setData(header(stored)).build())
+        Records.of(Keys.prop(id, FORMER_HEADER), kept.toByteString())
             .toBuilder()
             .setStamp(Remains.writtenAt(header))
             .build();

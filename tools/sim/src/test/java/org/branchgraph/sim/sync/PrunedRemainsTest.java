@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.CommitRange;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.MergeConflict;
 import org.branchgraph.api.MergeRequest.Side;
+import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Tag;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.Seeds;
@@ -31,16 +33,28 @@ class PrunedRemainsTest {
   enum Then {
     NOTHING,
     UNDONE_RETURN,
-    PUT
+    REVERTED_RETURN,
+    PUT,
+    TWO_PUTS
   }
 
   @ParameterizedTest
   @EnumSource
   void restoredClusterGivesAnEntityNothingOfAnEarlierOne(Then then) {
+    assertNothingOfTheFirstWeir(then, false);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void norIfItWasSweptWithOneAsOldAsThat(Then then) {
+    assertNothingOfTheFirstWeir(then, true);
+  }
+
+  private static void assertNothingOfTheFirstWeir(Then then, boolean withPond) {
     play(
         home -> {
           Backups backups = new Backups(home);
-          long second = collectTwoWeirs(home, backups::add);
+          long second = collectTwoWeirs(home, withPond, backups::add);
           Site heir = backups.restored();
           Graph wanted = weirOf(heir, second);
           heir.branch("main").fork("target");
@@ -54,9 +68,20 @@ class PrunedRemainsTest {
               collectWeir(heir, "target");
               new Commits(heir).reset("target", before);
             }
-            case PUT -> {
-              heir.branch("target").write(tx -> tx.put("weir", "Weir", Map.of(), ByteString.EMPTY));
+            case REVERTED_RETURN -> {
+              long before = heir.branch("target").latestStamp();
+              heir.tag("target", "before", before);
+              long back = bringBack(heir, second, "trial", "target");
+              heir.tag("target", "back", back);
               collectWeir(heir, "target");
+              Merges merges = new Merges(heir);
+              var range = CommitRange.newBuilder().setAfter(before).setLast(back);
+              merges.run(merges.request("target", "target").setRevert(range).setRevertAll(true));
+            }
+            case PUT -> putAndCollect(heir);
+            case TWO_PUTS -> {
+              putAndCollect(heir);
+              putAndCollect(heir);
             }
           }
           bringBack(heir, second, "study", "target");
@@ -73,6 +98,7 @@ class PrunedRemainsTest {
           Site lab = another(home, "lab");
           collectTwoWeirs(
               home,
+              false,
               () -> {
                 new Pump(home.client.remote(), home.workers)
                     .sync(lab.client.remote(), "basin", List.of("main"), 0, moved -> {});
@@ -199,9 +225,25 @@ class PrunedRemainsTest {
     return String.join(" ", conflict.getKind(), conflict.getName(), conflict.getBase());
   }
 
-  /** The copy gets the first one's remains, which are pruned. Returns a stamp of the second. */
-  private static long collectTwoWeirs(Site site, Runnable copy) {
-    makeWeir(site, "first", DRAWING);
+  private static void putAndCollect(Site site) {
+    site.branch("target").write(tx -> tx.put("weir", "Weir", Map.of(), ByteString.EMPTY));
+    collectWeir(site, "target");
+  }
+
+  /**
+   * The copy gets the first one's remains, which are pruned. Returns a stamp of the second.
+   *
+   * @param withPond whether an entity that was made with the first is swept with the second
+   */
+  private static long collectTwoWeirs(Site site, boolean withPond, Runnable copy) {
+    makeWeir(
+        site,
+        "first",
+        DRAWING,
+        tx -> {
+          tx.create("pond", "Pond", Map.of());
+          tx.link("root", "has", "pond");
+        });
     collectWeir(site, "main");
     copy.run();
     site.client.call(
@@ -212,7 +254,15 @@ class PrunedRemainsTest {
       copy.run();
     }
     assertThat(site.hasRemainsOf("weir")).as("the first weir's remains").isFalse();
-    long second = makeWeir(site, "second", ByteString.EMPTY);
+    Consumer<SimTransaction> dam =
+        tx -> {
+          if (withPond) {
+            tx.link("weir", "holds", "pond");
+            tx.link("pond", "feeds", "weir");
+            tx.unlink("root", "has", "pond");
+          }
+        };
+    long second = makeWeir(site, "second", ByteString.EMPTY, dam);
     copy.run();
     collectWeir(site, "main");
     copy.run();
@@ -224,8 +274,12 @@ class PrunedRemainsTest {
     site.age();
   }
 
-  /** It has a prop of that name, and so has a tag of it. */
   private static long makeWeir(Site site, String name, ByteString content) {
+    return makeWeir(site, name, content, _ -> {});
+  }
+
+  /** It has a prop of that name, and so has a tag of it. */
+  private static long makeWeir(Site site, String name, ByteString content, Consumer<SimTransaction> more) {
     long stamp =
         site.branch("main")
             .write(
@@ -233,6 +287,7 @@ class PrunedRemainsTest {
                   tx.create("weir", "Weir", Map.of(), content);
                   tx.set("weir", Map.of(name, true));
                   tx.link("root", "has", "weir");
+                  more.accept(tx);
                 });
     site.tag("main", name, stamp);
     return stamp;
@@ -259,9 +314,11 @@ class PrunedRemainsTest {
     return site.graph("past").only("weir"::equals);
   }
 
-  private static void bringBack(Site site, long stamp, String study, String target) {
+  private static long bringBack(Site site, long stamp, String study, String target) {
     site.branch("main").forkAt(study, stamp).write(tx -> tx.link("root", "studies", "weir"));
-    assertThat(new Merges(site).merge(study, target).getConflictsList()).isEmpty();
+    MergeResult result = new Merges(site).merge(study, target);
+    assertThat(result.getConflictsList()).isEmpty();
+    return result.getStamp();
   }
 
   private static Site another(Site site, String name) {

@@ -11,6 +11,8 @@ import org.branchgraph.api.MergeConflict;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Records;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimTransaction;
@@ -281,6 +283,44 @@ class ReplaysOverRemainsTest {
               .extracting(MergeConflict::getKind, MergeConflict::getId)
               .contains(tuple("entity", "gauge"));
         });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"merge", "merge twice", "pick", "rebase"})
+  void soDoesOneThatWasMergedOnAnOldPartner(String way) {
+    play(
+        home -> {
+          Site lab = new Site(home.world, home.cluster.spec().named("lab"));
+          lab.takeFirstVersion();
+          home.branch("main").forkMany(List.of("wet", "review"), 0);
+          home.branch("wet").write(tx -> tx.create("gauge", "Gauge", Map.of("datum", 4)));
+          sync(home, lab, "basin", "main");
+          lab.branch("basin/main").fork("study").write(ReplaysOverRemainsTest::drawGauge);
+          lab.commit("study", List.of(Records.of(Rebirth.revival("gauge"), ByteString.EMPTY)));
+          sync(lab, home, "lab", "study");
+          Merges merges = new Merges(home);
+          MergeResult first = merges.merge("lab/study", way.equals("merge") ? "main" : "review");
+          assertThat(first.getConflictsList()).isEmpty();
+          switch (way) {
+            case "merge twice" -> merges.merge("review", "main");
+            case "pick" -> new Commits(home).pick("review", first.getStamp(), "main", Side.NEITHER);
+            case "rebase" -> {
+              home.branch("main").write(tx -> tx.set("root", Map.of("flow", 7)));
+              new Commits(home).rebase("review", Side.NEITHER);
+              merges.merge("review", "main");
+            }
+            default -> {}
+          }
+
+          assertThat(merges.merge("wet", "main").getConflictsList())
+              .extracting(MergeConflict::getKind, MergeConflict::getId)
+              .contains(tuple("entity", "gauge"));
+        });
+  }
+
+  private static void sync(Site from, Site to, String origin, String branch) {
+    new Pump(from.client.remote(), from.workers)
+        .sync(to.client.remote(), origin, List.of(branch), 0, _ -> {});
   }
 
   @ParameterizedTest

@@ -71,6 +71,10 @@ class StoriesTest {
         "d: k edit delete a; s pick d target; c: s edit create a T p=0, keep a; main pick c source",
         "k edit delete a; k rebase source; c: k edit create a T p=1 x, keep a; s pick c source",
         "d: k edit delete a; s pick d; main pick d; s edit create a T p=1, keep a; main merge s",
+        "k edit delete a; k merge s; main merge k; c: main edit create a T p=2, keep a;"
+            + " s pick c target",
+        "k edit delete b; k merge main; m: main merge k; s pick m; s edit create b T p=2, keep b;"
+            + " main merge s target",
         "d: k edit delete a; s pick d; main pick d; s edit create a T p=0 q=1, keep a;"
             + " main edit create a T p=1, keep a; main merge s",
         "d: k edit delete a; s pick d; main pick d; s edit create a T p=1, keep a;"

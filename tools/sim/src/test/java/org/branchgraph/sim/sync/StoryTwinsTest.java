@@ -36,8 +36,10 @@ class StoryTwinsTest {
             Story.Result wanted = twin.take(steps.getLast());
             String told = String.join("; ", steps);
             if (!got.conflicts().equals(wanted.conflicts())) {
-              assertThat(got.conflicts()).as(told).hasSizeGreaterThan(wanted.conflicts().size());
-              assertThat(got.conflicts()).as(told).containsAll(wanted.conflicts());
+              assertThat(got.conflicts())
+                  .as(told)
+                  .containsAll(wanted.conflicts())
+                  .hasSizeGreaterThan(wanted.conflicts().size());
               // The two have taken different ways.
               break;
             }
