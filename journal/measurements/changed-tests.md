@@ -639,18 +639,22 @@ A second model has since read the four of these that were loosened or restaged, 
 | `SeveralTablesTest` | It demanded that a named table is never refused, which is what let [a renamed one](../bugs/import/correction-under-a-second-name.md) fork a river. It now allows that one question, only where its model finds no link of the table at the rows' reaches and a row that repeats a stored link. The check of the links is unchanged, and the answer excuses none | As strict as the new rule allows. The model decides from the graph before the import, and the message must be that question |
 ## The memory that publishing draws
 
-`JobMemoryTest.publishingWaitsForMemory` was expected to fail, and went on failing after the fix. It created its entity with all props, which makes one record, so no chunk's bound cut the entity and publishing read nothing. The props are now set in a second commit. The assertion is the same. It has had no second reader yet.
+`JobMemoryTest.publishingWaitsForMemory` was expected to fail, and went on failing after the fix. It created its entity with all props, which makes one record, so no chunk's bound cut the entity and publishing read nothing. The props are now set in a second commit. The assertion is the same.
+
+A second model found it as strict: with the old `RunWriter`, the new staging fails. That model also read the swap of the two splits in `StuckJobsTest`. It is sound, since a child shard's log does need its parent's journal, and no limit changed.
 
 ## Merges of reused ids, in 0.5.0
 
-Nobody but their author has read these yet.
+A model that did not write these has read them.
 
-| Change | Why |
-| --- | --- |
-| `Twins` reverts with `revert_all` | A tag that never saw the log now makes a revert ask for it. `ImportRangeTest` covers that refusal. |
-| `Story`'s twin has the default retention | With 30 s it collected too, once a test let time pass. |
-| The two tests of `ReplaysOverRemainsTest` on ids from before the upgrade run on a cluster of version 1 | A cluster that always had the marks trusts them. Each now also runs after the upgrade, and after a restore. |
-| The test of an old reach that moves at both ends demands an `unsure` conflict and both links | It demanded one link, which no merge can give without dropping unrelated ones. |
+| Change | Why | Verdict |
+| --- | --- | --- |
+| `Twins` reverts with `revert_all` | A tag that never saw the log now makes a revert ask for it. `ImportRangeTest` covers that refusal. | As strict on results. It no longer shows that a revert between old tags is accepted, which `oldTagsUndoAnImportThatWasAloneAndWhatCameBeforeIt` still does |
+| `Story`'s twin has the default retention | With 30 s it collected too, once a test let time pass. | Stricter: the twin is now truly without collection |
+| The two tests of `ReplaysOverRemainsTest` on ids from before the upgrade run on a cluster of version 1 | A cluster that always had the marks trusts them. Each now also runs after the upgrade, and after a restore. | Stricter. One had accepted any conflict. Neither had a mark that travels to another cluster, which was a wrong answer and now has a test |
+| The test of an old reach that moves at both ends demands an `unsure` conflict and both links | It demanded one link, which no merge can give without dropping unrelated ones. | As strict for the new rule. It names the conflict, and checks that nothing is committed and that shared keys still merge |
+| `StoryTwinsTest`, which is new, ends a story at a conflict too many | The two clusters then take different ways. | Too wide: merges that always listed a conflict would have passed. At most three stories and a fifth may now end so |
+
 # Tests that changed with joint consensus
 ## With the lease for commits, and the quarantine after a boot
 

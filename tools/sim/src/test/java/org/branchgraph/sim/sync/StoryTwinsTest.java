@@ -1,5 +1,6 @@
 package org.branchgraph.sim.sync;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -23,9 +24,12 @@ class StoryTwinsTest {
 
   @Test
   void idsThatAreDeletedAndUsedAgainMergeAsWithoutCollection() {
+    var stories = new AtomicInteger();
+    var cutShort = new AtomicInteger();
     Seeds.run(
         24,
         world -> {
+          stories.incrementAndGet();
           Story story = new Story(world, "collected", true);
           Story twin = new Story(world, "plain", false);
           Teller teller = new Teller(new Choices(world.seed()), story, twin);
@@ -40,6 +44,7 @@ class StoryTwinsTest {
                   .as(told)
                   .containsAll(wanted.conflicts())
                   .hasSizeGreaterThan(wanted.conflicts().size());
+              cutShort.incrementAndGet();
               // The two have taken different ways.
               break;
             }
@@ -50,6 +55,7 @@ class StoryTwinsTest {
           }
           story.site().assertSound();
         });
+    assertThat(cutShort.get()).as("stories with a conflict too many").isLessThanOrEqualTo(3 + stories.get() / 5);
   }
 
   /** Makes up steps that both clusters accept. */
