@@ -1,9 +1,9 @@
 package org.branchgraph.core.merge;
 
-import java.util.HashSet;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;

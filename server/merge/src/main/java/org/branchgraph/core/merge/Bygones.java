@@ -337,7 +337,9 @@ final class Bygones {
                     ? Use.DELETED
                     : Use.OTHER;
               } else if (isPartOf(revivals.apply(id), header)) {
-                return isBeforeMarks(sweep) || isPartOf(doubts.apply(id), header) ? Use.MERGED : Use.OTHER;
+                return isBeforeMarks(sweep) || isPartOf(doubts.apply(id), header)
+                    ? Use.MERGED
+                    : Use.OTHER;
               } else if (deletes(deletions.apply(id), sweep)) {
                 return Use.REPLACED;
               }

@@ -1,15 +1,17 @@
 package org.branchgraph.core.merge;
 
-import java.util.stream.Stream;
-import java.util.TreeSet;
+import com.google.common.collect.Iterables;
+import java.util.Collection;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Records;
@@ -21,10 +23,11 @@ import org.branchgraph.core.graph.Version;
  * it was deleted and not pruned, or that it has returned and is no namesake. See {@link Rebirth}.
  *
  * @param marksDeletions whether the cluster's version allows that
- * @param doubtedUntil the source's marks of sweeps up to this stamp may be wrong, which later merges
- *     of the target would not know; 0 if there are none such
+ * @param doubtedUntil the source's marks of sweeps up to this stamp may be wrong, which later
+ *     merges of the target would not know; 0 if there are none such
  */
-record Incarnations(Past source, Past target, boolean marksDeletions, long doubtedUntil, long now, Edits edits) {
+record Incarnations(
+    Past source, Past target, boolean marksDeletions, long doubtedUntil, long now, Edits edits) {
   /**
    * A side as it is stored.
    *
@@ -80,12 +83,16 @@ record Incarnations(Past source, Past target, boolean marksDeletions, long doubt
       Function<ByteString, Version> inSource =
           StoredSides.lookUp(
               source.stored(),
-              unmarked.stream().flatMap(id -> Stream.of(Keys.header(id), Rebirth.deletion(id))).toList());
+              unmarked.stream()
+                  .flatMap(id -> Stream.of(Keys.header(id), Rebirth.deletion(id)))
+                  .toList());
       for (String id : unmarked) {
         Version header = inSource.apply(Keys.header(id));
         Version mark = inSource.apply(Rebirth.deletion(id));
         // Unless the source has deleted a namesake since, the target deleted what that collected.
-        boolean isLast = Remains.areIn(header) && (!Remains.areIn(mark) || Remains.sweptAt(mark) < Remains.sweptAt(header));
+        boolean isLast =
+            Remains.areIn(header)
+                && (!Remains.areIn(mark) || Remains.sweptAt(mark) < Remains.sweptAt(header));
         edits.write(Rebirth.deleted(id, now, isLast || Rebirth.deletesCollected(mark)));
       }
     }
@@ -113,12 +120,19 @@ record Incarnations(Past source, Past target, boolean marksDeletions, long doubt
   }
 
   /** Takes entities that have come from the source. */
-  void handOnDoubts(List<String> ids) {
+  void handOnDoubts(Collection<String> ids) {
+    Iterables.partition(ids, MergeSide.SPANS_PER_READ).forEach(this::markDoubted);
+  }
+
+  private void markDoubted(List<String> ids) {
     Set<String> doubted = new TreeSet<>(source.where(ids, Rebirth::doubt, Version::hasValue));
     if (doubtedUntil != 0) {
       Set<String> marked = source.where(ids, Rebirth::revival, Version::hasValue);
-      Map<String, Long> swept = source.lastSweeps().apply(ids.stream().filter(marked::contains).toList());
-      marked.stream().filter(id -> swept.getOrDefault(id, 0L) <= doubtedUntil).forEach(doubted::add);
+      Map<String, Long> swept =
+          source.lastSweeps().apply(ids.stream().filter(marked::contains).toList());
+      marked.stream()
+          .filter(id -> swept.getOrDefault(id, 0L) <= doubtedUntil)
+          .forEach(doubted::add);
     }
     doubted.forEach(id -> edits.write(Records.of(Rebirth.doubt(id), ByteString.EMPTY)));
   }

@@ -408,7 +408,7 @@ final class Merge {
         if (kind() != MergeKind.MERGE && !isLimited() && !isStopped()) {
           visibility.rebury(reads, source, edits, memory);
         }
-        Iterables.partition(visibility.revival().revived(), MergeSide.SPANS_PER_READ).forEach(incarnations::handOnDoubts);
+        incarnations.handOnDoubts(visibility.revival().revived());
         undone.markUndone(outcome.written(), edits);
         if (!isPartial()) {
           visibility.markPassedOver(incarnations);

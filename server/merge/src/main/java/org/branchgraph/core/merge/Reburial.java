@@ -213,14 +213,18 @@ final class Reburial {
             bodies,
             true,
             records -> {
-                Set<ByteString> stale =
-                    StoredSides.staleAmong(
-                        stored.source(), records.stream().filter(Remains::areIn).map(each -> Records.detached(each).getKey()).toList());
-                records.stream()
-                    .filter(each -> holdsValue(each) && !stale.contains(each.getKey()))
-                    // A revert leaves a new mark, which an earlier one must not replace.
-                    .filter(each -> kind != MergeKind.REVERT || !Rebirth.isDeletion(each.getKey()))
-                    .forEach(this::copy);
+              Set<ByteString> stale =
+                  StoredSides.staleAmong(
+                      stored.source(),
+                      records.stream()
+                          .filter(Remains::areIn)
+                          .map(each -> Records.detached(each).getKey())
+                          .toList());
+              records.stream()
+                  .filter(each -> holdsValue(each) && !stale.contains(each.getKey()))
+                  // A revert leaves a new mark, which an earlier one must not replace.
+                  .filter(each -> kind != MergeKind.REVERT || !Rebirth.isDeletion(each.getKey()))
+                  .forEach(this::copy);
             });
   }
 

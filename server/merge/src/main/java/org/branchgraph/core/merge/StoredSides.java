@@ -1,18 +1,18 @@
 package org.branchgraph.core.merge;
 
-import org.branchgraph.core.graph.Rebirth;
-import org.branchgraph.core.graph.Part;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.Set;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Version;
 
 /** The snapshots of a merge as they are stored, with their tombstones and remains. */
@@ -49,16 +49,23 @@ record StoredSides(List<MergeSide> bases, MergeSide source, MergeSide target) {
   /** Those of the keys under which the side has {@linkplain Rebirth#areStale stale} remains. */
   static Set<ByteString> staleAmong(MergeSide side, List<ByteString> keys) {
     List<ByteString> inBodies =
-        keys.stream().filter(key -> Keys.part(key).isBody() && Keys.part(key) != Part.HEADER).toList();
+        keys.stream()
+            .filter(key -> Keys.part(key).isBody() && Keys.part(key) != Part.HEADER)
+            .toList();
     Function<ByteString, Version> stored =
         lookUp(
             side,
             inBodies.stream()
-                .flatMap(key -> Stream.concat(Stream.of(key), Rebirth.keys(Keys.entity(key)).stream()))
+                .flatMap(
+                    key -> Stream.concat(Stream.of(key), Rebirth.keys(Keys.entity(key)).stream()))
                 .distinct()
                 .toList());
     return inBodies.stream()
-        .filter(key -> Rebirth.areStale(stored.apply(key), Lists.transform(Rebirth.keys(Keys.entity(key)), stored::apply)))
+        .filter(
+            key ->
+                Rebirth.areStale(
+                    stored.apply(key),
+                    Lists.transform(Rebirth.keys(Keys.entity(key)), stored::apply)))
         .collect(Collectors.toSet());
   }
 

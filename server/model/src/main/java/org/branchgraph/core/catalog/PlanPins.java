@@ -36,7 +36,13 @@ public final class PlanPins {
   /** Whether an unfinished plan that counts as running reads the branch. */
   public static boolean hold(CatalogView catalog, int branch, Ages ages) {
     return catalog.rows(CatalogTable.PINS, branch + Pins.SYNC).keySet().stream()
-        .anyMatch(key -> activeAt(catalog, begunAt(key)) > Math.max(0, ages.ago(Pins.isOwnedBy(key, Pins.SYNC + "files/") ? LIFETIME : SYNC_LIFETIME)));
+        .anyMatch(
+            key ->
+                activeAt(catalog, begunAt(key))
+                    > Math.max(
+                        0,
+                        ages.ago(
+                            Pins.isOwnedBy(key, Pins.SYNC + "files/") ? LIFETIME : SYNC_LIFETIME)));
   }
 
   public static long activeAt(CatalogView catalog, long plan) {

@@ -156,10 +156,12 @@ public final class Rebirth {
   public static List<Version> records(String id, List<Version> stored) {
     Version header = stored.getFirst();
     FormerHeader kept =
-        FormerHeader.newBuilder().setHeader(header(stored)).setFirstWrittenAt(firstWrittenAt(stored)).build();
+        FormerHeader.newBuilder()
+            .setHeader(header(stored))
+            .setFirstWrittenAt(firstWrittenAt(stored))
+            .build();
     Version former =
-        Records.of(Keys.prop(id, FORMER_HEADER), kept.toByteString())
-            .toBuilder()
+        Records.of(Keys.prop(id, FORMER_HEADER), kept.toByteString()).toBuilder()
             .setStamp(Remains.writtenAt(header))
             .build();
     return List.of(

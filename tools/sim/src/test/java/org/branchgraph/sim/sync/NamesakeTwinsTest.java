@@ -1,8 +1,8 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.testing.KnownIssue;
-import org.branchgraph.sim.world.World;
 import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.world.World;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class NamesakeTwinsTest {

@@ -1,17 +1,17 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.core.runtime.Stamps;
-import org.branchgraph.core.catalog.Catalog;
-import java.util.HexFormat;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import org.branchgraph.api.SyncSourceGrpc;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.PlanPins;
+import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.pump.Remote;
 import org.branchgraph.sim.SimSpec;
@@ -107,7 +107,9 @@ class OverlappingSyncsTest {
     pumpThatPauses(pair, () -> pair.sync(0, "main"))
         .sync(pair.target.client.remote(), "", List.of(branches), 0, _ -> {});
     pair.assertMirrored(branches);
-    assertThat(pins(pair.source, "")).as("pins of plans").allMatch(key -> PlanPins.begunAt(key) == 0);
+    assertThat(pins(pair.source, ""))
+        .as("pins of plans")
+        .allMatch(key -> PlanPins.begunAt(key) == 0);
   }
 
   /** It does something else between its first plan and its first chunk. */

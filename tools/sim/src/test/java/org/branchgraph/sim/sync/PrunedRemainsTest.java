@@ -279,7 +279,8 @@ class PrunedRemainsTest {
   }
 
   /** It has a prop of that name, and so has a tag of it. */
-  private static long makeWeir(Site site, String name, ByteString content, Consumer<SimTransaction> more) {
+  private static long makeWeir(
+      Site site, String name, ByteString content, Consumer<SimTransaction> more) {
     long stamp =
         site.branch("main")
             .write(

@@ -1,6 +1,5 @@
 package org.branchgraph.sim.sync;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.branchgraph.sim.Seeds;
 import org.junit.jupiter.api.Test;
 
@@ -55,7 +55,9 @@ class StoryTwinsTest {
           }
           story.site().assertSound();
         });
-    assertThat(cutShort.get()).as("stories with a conflict too many").isLessThanOrEqualTo(3 + stories.get() / 5);
+    assertThat(cutShort.get())
+        .as("stories with a conflict too many")
+        .isLessThanOrEqualTo(3 + stories.get() / 5);
   }
 
   /** Makes up steps that both clusters accept. */

@@ -1,6 +1,5 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.pump.Remote;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -41,6 +40,7 @@ import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.sync.carry.Outside;
 import org.branchgraph.pump.Merger;
+import org.branchgraph.pump.Remote;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
@@ -265,12 +265,15 @@ class StuckJobsTest {
               .network()
               .tap(
                   (from, to, frame) ->
-                      silent.get() && nodes.contains(to) && Frames.isRequest(frame) && Frames.slot(frame) == shard
+                      silent.get()
+                              && nodes.contains(to)
+                              && Frames.isRequest(frame)
+                              && Frames.slot(frame) == shard
                           ? SimNetwork.Tap.DROP
                           : 0);
 
-
-          Promise<Done> other = pair.world.start(() -> pair.pump.sync(target, "", List.of("near"), 0, _ -> {}));
+          Promise<Done> other =
+              pair.world.start(() -> pair.pump.sync(target, "", List.of("near"), 0, _ -> {}));
 
           assertThat(other.endsBy(pair.world.lane().deadline(PROMPT_MILLIS)))
               .as("the healthy sync has ended")
@@ -278,12 +281,14 @@ class StuckJobsTest {
           other.await();
           pair.assertMirrored("near");
           silent.set(false);
-          pair.partner.settle(List.of());
+          assertThat(pair.sync(0, "far").chunks()).as("the chunks that travel again").isLessThan(2);
           pair.assertMirrored("far");
         });
   }
 
-  /** A node without a replica of the branch, so that all of its calls for that cross the network. */
+  /**
+   * A node without a replica of the branch, so that all of its calls for that cross the network.
+   */
   private static SimNode outsider(Site site, String branch) {
     int id = site.branch(branch).id();
     Shard row = site.cluster.leaderOf(0).gateway().catalog().view().shardsOf(id).getFirst();

@@ -50,7 +50,9 @@ final class PropsTally {
     }
     if (replaced == null && value.isEmpty()) {
       reborn |= Rebirth.isMark(record.key());
-      if (idle.size() < idleMax && !Rebirth.isRevival(record.key()) && !Rebirth.isDoubt(record.key())) {
+      if (idle.size() < idleMax
+          && !Rebirth.isRevival(record.key())
+          && !Rebirth.isDoubt(record.key())) {
         idle.add(ByteString.copyFrom(record.key().asReadOnlyByteBuffer()));
       }
     }

@@ -1,29 +1,24 @@
 package org.branchgraph.core.sync.receive;
 
-import org.branchgraph.core.shard.StatusRequest;
-import org.branchgraph.core.shard.ShardCalls;
-import org.branchgraph.core.shard.ReplicaStatus;
-import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.catalog.Shard;
-import java.util.stream.Stream;
-import java.util.function.Function;
-import java.util.Objects;
-import java.util.Map;
-import java.util.HashSet;
-import com.google.common.collect.Maps;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.branchgraph.api.Origins;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.SettleRequest;
@@ -33,6 +28,7 @@ import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.compare.Lookups;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Span;
@@ -44,6 +40,10 @@ import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.ReplicaStatus;
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.StatusRequest;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.ChunkReceipt;
 import org.branchgraph.core.sync.chunk.Cutter;
@@ -70,6 +70,9 @@ public final class Settler {
 
   private static final long PROBE_MILLIS = 500;
 
+  /** Files that came early count on the set that they wait for, and no later call may follow. */
+  private static final long PROBE_MILLIS_FOR_FILES = 5000;
+
   private record Spooled(Arrival arrival, ChunkReceipt receipt) {}
 
   private final Catalog catalog;
@@ -87,6 +90,8 @@ public final class Settler {
 
   /** The caller waits for the runs of these, however long their shards take. */
   private final Set<SourceBranch> awaited = new HashSet<>();
+
+  private boolean isForFiles;
 
   public Settler(
       Catalog catalog,
@@ -118,6 +123,7 @@ public final class Settler {
 
   public SettleResult settle(SettleRequest request) {
     request.getRunsList().forEach(run -> awaited.addAll(List.of(run.getBranch(), run.getBase())));
+    isForFiles = !request.getRunsList().stream().allMatch(Run::getDirect);
     SettleResult.Builder result = SettleResult.newBuilder();
     if (publish()
         || erase()
@@ -239,10 +245,14 @@ public final class Settler {
   private boolean catchUp() {
     List<Copies.Held> owing =
         unstuck(
-        Copies.under(catalogView, origin).stream()
-            .filter(each -> !each.copy().getOwedTo().isEmpty())
-            .filter(each -> mayWrite(each.copy().getOwedTo()))
-            .toList(), each -> each.copy().getSource(), this::layersOf).limit(CHUNKS_PER_ROUND).toList();
+                Copies.under(catalogView, origin).stream()
+                    .filter(each -> !each.copy().getOwedTo().isEmpty())
+                    .filter(each -> mayWrite(each.copy().getOwedTo()))
+                    .toList(),
+                each -> each.copy().getSource(),
+                this::layersOf)
+            .limit(CHUNKS_PER_ROUND)
+            .toList();
     Parallel.map(
         router.lane(),
         // Two that owe the same mirror would take it from each other in turn.
@@ -373,19 +383,31 @@ public final class Settler {
             Origins.isRestoring(origin) || awaited.contains(branch.apply(each))
                 ? Stream.empty()
                 : layers.apply(each).flatMap(this::shardsUnder);
-    Deadline soon = deadline.within(PROBE_MILLIS);
+    Deadline soon = deadline.within(isForFiles ? PROBE_MILLIS_FOR_FILES : PROBE_MILLIS);
     Map<Integer, Promise<ReplicaStatus>> answers =
         Maps.toMap(
             work.stream().flatMap(shards).distinct().toList(),
             shard ->
-                router.lane().spawn(() -> router.leaderCall(shard, ShardCalls.LEADER_STATUS, StatusRequest.getDefaultInstance(), soon)));
-    Set<Integer> silent = Set.copyOf(Maps.filterValues(answers, answer -> answer.settle() != null).keySet());
+                router
+                    .lane()
+                    .spawn(
+                        () ->
+                            router.leaderCall(
+                                shard,
+                                ShardCalls.LEADER_STATUS,
+                                StatusRequest.getDefaultInstance(),
+                                soon)));
+    Set<Integer> silent =
+        Set.copyOf(Maps.filterValues(answers, answer -> answer.settle() != null).keySet());
     return work.stream().filter(each -> shards.apply(each).noneMatch(silent::contains));
   }
 
   /** Those of the layer and of its ancestors. */
   private Stream<Integer> shardsUnder(int layer) {
-    return Stream.iterate(catalogView.branch(layer), Objects::nonNull, each -> catalogView.branch(each.getParent()))
+    return Stream.iterate(
+            catalogView.branch(layer),
+            Objects::nonNull,
+            each -> catalogView.branch(each.getParent()))
         .flatMap(each -> catalogView.shardsOf(each.getId()).stream())
         .map(Shard::getId);
   }
