@@ -1,8 +1,8 @@
 package org.branchgraph.core.merge;
 
 import com.google.common.collect.Iterables;
-import java.util.Collection;
 import com.google.protobuf.ByteString;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
