@@ -8,7 +8,6 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -404,12 +403,10 @@ public final class Settler {
 
   /** Those of the layer and of its ancestors. */
   private Stream<Integer> shardsUnder(int layer) {
-    return Stream.iterate(
-            catalogView.branch(layer),
-            Objects::nonNull,
-            each -> catalogView.branch(each.getParent()))
-        .flatMap(each -> catalogView.shardsOf(each.getId()).stream())
-        .map(Shard::getId);
+    return catalogView.branch(layer) instanceof Branch branch
+        ? Stream.concat(
+            catalogView.shardsOf(layer).stream().map(Shard::getId), shardsUnder(branch.getParent()))
+        : Stream.empty();
   }
 
   private Stream<Integer> layersOf(Copies.Held owing) {
