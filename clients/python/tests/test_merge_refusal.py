@@ -17,7 +17,7 @@ def test_a_refusal_for_want_of_room_is_final_though_the_merge_was_under_way() ->
     nodes = Mock(call=Mock(side_effect=replies), config=Mock(timeout=1))
     request = MergeRequest()
 
-    with pytest.raises(Unavailable, match="^no room$"):
+    with pytest.raises(Unavailable, match=r"^no room$"):
         _compare.merge(nodes, request, None)
 
     assert request.takes_refusal
