@@ -1,5 +1,7 @@
 package org.branchgraph.sim.client;
 
+import com.google.protobuf.Message;
+import org.branchgraph.api.ChangeFields;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Problem;
 import org.branchgraph.core.runtime.Invariants;
@@ -9,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** An error as a user would get it. One that a script does not catch fails the run. */
 public final class ClientError extends RuntimeException {
   private static final long serialVersionUID = 1;
+  private static final String QUARANTINED = "is quarantined";
 
   private final ErrorCode code;
   private boolean contended;
@@ -16,7 +19,7 @@ public final class ClientError extends RuntimeException {
 
   ClientError(Problem problem, World world) {
     this(
-        world.expectsQuarantines() && problem.getMessage().contains("is quarantined")
+        world.expectsQuarantines() && problem.getMessage().contains(QUARANTINED)
             ? ErrorCode.UNAVAILABLE
             : problem.getCode(),
         problem.getMessage());
@@ -42,6 +45,16 @@ public final class ClientError extends RuntimeException {
 
   public ErrorCode code() {
     return code;
+  }
+
+  /**
+   * Whether a quarantine that will be lifted has refused this change to the catalog. A refusal is
+   * kept under the request's id, so only a new request can succeed.
+   */
+  public boolean callsForNewRequest(Object request) {
+    return code == ErrorCode.UNAVAILABLE
+        && String.valueOf(getMessage()).contains(QUARANTINED)
+        && ChangeFields.areIn((Message) request);
   }
 
   public boolean isOverloaded() {

@@ -32,7 +32,7 @@ record Insistence(World world, SimClient client) {
       try {
         return client.call(method, request);
       } catch (ClientError error) {
-        if (!isOpen(error.code())) {
+        if (!isOpen(error.code()) || error.callsForNewRequest(request)) {
           throw error;
         }
         world.sleep(RETRY_MILLIS);
@@ -61,7 +61,9 @@ record Insistence(World world, SimClient client) {
         return call(method, ChangeFields.with(request, world.random().nextLong(), ticket()));
       } catch (ClientError error) {
         // A ticket from a node that lags conflicts without need, and a fault can outlast retention.
-        if (error.code() != CONFLICT && error.code() != EXPIRED) {
+        if (error.code() != CONFLICT
+            && error.code() != EXPIRED
+            && !error.callsForNewRequest(request)) {
           throw error;
         }
         world.sleep(RETRY_MILLIS);

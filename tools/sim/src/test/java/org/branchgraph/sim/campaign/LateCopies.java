@@ -187,7 +187,8 @@ final class LateCopies {
         ErrorCode answer = ClientError.codeOf(() -> insistence.call(method, message));
         acted = answer == null;
         // A ticket from a node that lags conflicts without need, and a fault can outlast retention.
-        if (answer != CONFLICT && (answer != EXPIRED || undeletes)) {
+        // The only open answer that comes through is a quarantine, which is final for this request.
+        if (answer != CONFLICT && !Insistence.isOpen(answer) && (answer != EXPIRED || undeletes)) {
           assertThat(answer).as("the answer to %s", this).isEqualTo(expected.refusal());
         }
       }

@@ -4,10 +4,13 @@ import static org.branchgraph.api.ErrorCode.EXPIRED;
 import static org.branchgraph.api.ErrorCode.OUTCOME_UNKNOWN;
 import static org.branchgraph.api.ErrorCode.UNAVAILABLE;
 
+import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.branchgraph.api.ChangeFields;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Found;
@@ -35,7 +38,20 @@ record SimSite(SimCluster cluster, SimClient client, boolean collects) implement
 
   @Override
   public <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
-    return despite(List.of(UNAVAILABLE, OUTCOME_UNKNOWN), () -> client.callOnce(method, request));
+    AtomicReference<Q> current = new AtomicReference<>(request);
+    return despite(
+        List.of(UNAVAILABLE, OUTCOME_UNKNOWN),
+        () -> {
+          try {
+            return client.callOnce(method, current.get());
+          } catch (ClientError error) {
+            if (error.callsForNewRequest(request)) {
+              long id = cluster.world().random().nextLong();
+              current.set(ChangeFields.with(request, id, ChangeFields.ticket((Message) request)));
+            }
+            throw error;
+          }
+        });
   }
 
   @Override
