@@ -32,3 +32,4 @@
 | [stray-hold](stray-hold.md) | A branch took no commits after a revival, although it was accepted |
 | [undeleted-branch-loses-its-kept-stamp](undeleted-branch-loses-its-kept-stamp.md) | A branch that was undeleted after a revival lost its kept stamp |
 | [up-fails-in-quarantine](up-fails-in-quarantine.md) | `up` failed while `main` was quarantined |
+| [campaign-repeats-a-refused-change](campaign-repeats-a-refused-change.md) | The campaign's users repeated a change that a quarantine had refused |

@@ -15,3 +15,4 @@
 | [split-just-before-a-cut](split-just-before-a-cut.md) | A node that was cut off just after a split served no reads of the new shard |
 | [two-voters-in-a-move](two-voters-in-a-move.md) | One lost disk stopped a shard that was being moved |
 | [unknown-upkeep-skipped](unknown-upkeep-skipped.md) | A replica skipped an admin command that it did not know |
+| [some-shards-elect-late-after-a-freeze](some-shards-elect-late-after-a-freeze.md) | Some shards elect a leader late after a machine freezes (open) |

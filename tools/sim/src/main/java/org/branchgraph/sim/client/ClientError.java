@@ -3,6 +3,7 @@ package org.branchgraph.sim.client;
 import com.google.protobuf.Message;
 import org.branchgraph.api.ChangeFields;
 import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.Problem;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.sim.world.World;
@@ -48,13 +49,13 @@ public final class ClientError extends RuntimeException {
   }
 
   /**
-   * Whether a quarantine that will be lifted has refused this change to the catalog. A refusal is
-   * kept under the request's id, so only a new request can succeed.
+   * Whether a quarantine that will be lifted has refused this merge or change to the catalog. A
+   * refusal is kept under the request's id, so only a new request can succeed.
    */
   public boolean callsForNewRequest(Object request) {
     return code == ErrorCode.UNAVAILABLE
         && String.valueOf(getMessage()).contains(QUARANTINED)
-        && ChangeFields.areIn((Message) request);
+        && (request instanceof MergeRequest || ChangeFields.areIn((Message) request));
   }
 
   public boolean isOverloaded() {

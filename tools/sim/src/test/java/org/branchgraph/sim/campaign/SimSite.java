@@ -7,10 +7,10 @@ import static org.branchgraph.api.ErrorCode.UNAVAILABLE;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.Map;
 import java.util.function.Supplier;
-import org.branchgraph.api.ChangeFields;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Found;
@@ -27,9 +27,14 @@ import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.torture.study.Site;
 
 /** A simulated cluster, for a study. */
-record SimSite(SimCluster cluster, SimClient client, boolean collects) implements Site, Remote {
+record SimSite(SimCluster cluster, SimClient client, boolean collects, Map<Object, Object> renewed)
+    implements Site, Remote {
   private static final long PATIENCE_MILLIS = 120_000;
   private static final long RETRY_MILLIS = 100;
+
+  SimSite(SimCluster cluster, SimClient client, boolean collects) {
+    this(cluster, client, collects, new HashMap<>());
+  }
 
   @Override
   public Remote remote() {
@@ -37,17 +42,16 @@ record SimSite(SimCluster cluster, SimClient client, boolean collects) implement
   }
 
   @Override
+  @SuppressWarnings("unchecked") // A request is renewed as one of its own type.
   public <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
-    AtomicReference<Q> current = new AtomicReference<>(request);
     return despite(
         List.of(UNAVAILABLE, OUTCOME_UNKNOWN),
         () -> {
           try {
-            return client.callOnce(method, current.get());
+            return client.callOnce(method, (Q) renewed.getOrDefault(request, request));
           } catch (ClientError error) {
             if (error.callsForNewRequest(request)) {
-              long id = cluster.world().random().nextLong();
-              current.set(ChangeFields.with(request, id, ChangeFields.ticket((Message) request)));
+              renewed.put(request, withNewId((Message) request));
             }
             throw error;
           }
@@ -99,6 +103,11 @@ record SimSite(SimCluster cluster, SimClient client, boolean collects) implement
   public void awaitPass() {
     cluster.world().sleep(cluster.spec().rules().getRetentionMillis() / 2);
     despite(List.of(UNAVAILABLE, OUTCOME_UNKNOWN), () -> client.collect(false));
+  }
+
+  private Message withNewId(Message request) {
+    var id = request.getDescriptorForType().findFieldByName("request_id");
+    return request.toBuilder().setField(id, cluster.world().random().nextLong()).build();
   }
 
   private static Hold outcome(SimTransaction tx, ClientError error) {
