@@ -657,15 +657,23 @@ A model that did not write these has read them.
 
 # Tests that changed with joint consensus
 ## With the lease for commits, and the quarantine after a boot
-
-No second model has read these yet.
-
-| Test | Change |
+| Change | Why |
 | --- | --- |
-| `Group` and `Chain`, under `SimReplicationTest`, `OldDiskTest` and `ChangesOfVotersTest` | Half of their additions are now replacements, which stay joint until a later change. So each seed plays another history |
-| `SimReplicationTest.aHealthyMajorityGoesOnThoughAllOtherFaultsStay` | It heals a least quorum, where it healed half of the voters and one more. That is the same set unless the voters are joint. Seed 24 had failed with three of five joint voters, who need not be a majority of either four |
-| `MissedChangesTest.soItDoesThoughItsLeaverWasDown` | It looks for the repair every 10 ms. It looked every 2 s, and on 2 of 30 seeds missed a repair of 1.6 s altogether |
-| `StallsTest`, `CopiesWithoutRoomTest` | Their two marked tests demanded what P1 forbids. They now demand the wait, the words of `status`, and the way out |
+| `Twins` reverts with `revert_all` | A tag that never saw the log now makes a revert ask for it. `ImportRangeTest` covers that refusal. |
+| `Story`'s twin has the default retention | With 30 s it collected too, once a test let time pass. |
+| The two tests of `ReplaysOverRemainsTest` on ids from before the upgrade run on a cluster of version 1 | A cluster that always had the marks trusts them. Each now also runs after the upgrade, and after a restore. |
+| The test of an old reach that moves at both ends demands an `unsure` conflict and both links | It demanded one link, which no merge can give without dropping unrelated ones. |
+
+## With joint consensus, the lease for commits, and the quarantine after a boot
+
+The verdicts are those of a model that wrote none of these changes. That on `RoundTripTest` is its author's.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `Group` and `Chain`, under `SimReplicationTest`, `OldDiskTest` and `ChangesOfVotersTest` | Half of their additions are now replacements, which stay joint until a later change. So each seed plays another history | Sound. Plain additions are half as frequent, and every check is the same |
+| `SimReplicationTest.aHealthyMajorityGoesOnThoughAllOtherFaultsStay` | It heals a least quorum, where it healed half of the voters and one more. That is the same set unless the voters are joint. Seed 24 had failed with three of five joint voters, who need not be a majority of either four | Sound. The set that it heals is minimal, so no test got more healthy voters than it needs |
+| `MissedChangesTest.soItDoesThoughItsLeaverWasDown` | It looks for the repair every 10 ms. It looked every 2 s, and on 2 of 30 seeds missed a repair of 1.6 s altogether | Sound. The limit is the same |
+| `StallsTest`, `CopiesWithoutRoomTest` | Their two marked tests demanded what P1 forbids. They now demand the wait, the words of `status`, and the way out | `CopiesWithoutRoomTest` is sound. `StallsTest` asked only for a leader after `retire --lost`, which a branch left in quarantine satisfies. It now commits and counts the entities |
 | `RoundTripTest` | What it allows a heir with mirrors, it also allows one with a branch that was restored alone | Looser. Seed 9 met [an open bug](../bugs/sync/heir-lacks-unpinned-bases.md) in that form, which now has a marked test |
 | `BootTest`, `BootOverlapTest`, `LastCopyTest`, `LostNodesReturnTest`, `PowerCutTest`, the campaign's operator | They accept the branches that `retire --lost` now quarantines, and then make their former checks |
 | `Admin.revive` | It repeats the request while the reply names a wait, as the command does |
@@ -683,3 +691,12 @@ No second model has read these yet.
 | `HotForksTest` | Marked as a [known issue](../bugs/overload/hot-shards-pass-from-machine-to-machine.md), so it no longer guards the settled p99 |
 | `ContainmentTest.aMachineWithPackedLeadersFreezes` | Marked as a [known issue](../bugs/replication/some-shards-elect-late-after-a-freeze.md), on four seeds, so it no longer guards the slowest edit while the machine is frozen |
 | `TortureTest` | Divided into three classes, with the same cases |
+| `BootTest`, `BootOverlapTest`, `LastCopyTest`, `LostNodesReturnTest`, `PowerCutTest`, the campaign's operator | They accept the branches that `retire --lost` now quarantines, and then make their former checks | Sound. The quarantine is the new behaviour, and no check of the data has changed |
+| `Admin.revive` | It repeats the request while the reply names a wait, as the command does | Sound. `CommitLeaseTest` checks the wait itself |
+| `RevivalOfShardsTest.soDoesItForAClientThatWritesAsSoonAsTheCutHeals` | No longer marked. It runs on six nodes, and the lost ones hold no replica of the catalog. On three or five they could be its majority | Narrower than the marked test, rightly. `LimitsOfRevivalTest` has the other case |
+| `ShutOutNodesTest` and `MissedChangesTest`, the three tests of a key that was taken back | They run at cluster version 2, since 3 refuses that. `RetiredKeyTest` brings the host back with a new key | Sound. `ShutOutNodesTest` has the refusal at version 3 |
+| The marked tests of `LimitsOfRevivalTest` (two), `RevokedTokensTest` (two) and `UnheardOutagesTest` (one) | They demanded what no node can know, and now check the stated behaviour | Sound, but what clients do with a retired key had no test at all. It now has a marked one |
+| The two marked tests of a resume with memory, and that of a client suspended with its node | Deleted. The first two restarted a process under a whole seal, which shows nothing of the generation counter. `TrueSnapshotsTest` has the third case | Sound. No test runs under a hypervisor, so `ResumedMachineTest` with its file is all that is left of the first two |
+| The campaign's clients | Once its operator has declared a node lost, they take a quarantine for `Unavailable` | Too wide. From the first declaration on, the operator accepts every quarantine, so a false one after a later power cut would pass |
+
+The reader made one change of its own: `UnlistedSplitTest` asks a fixed node for its split, since a new case keeps another node from the catalog.

@@ -18,6 +18,6 @@ The same model found a deadlock. A node that had missed `retire --cancel` refuse
 
 **Cost.** A look at a set for each frame, not timed. A host that comes back needs a new certificate. A node of release 0.4.0 ignores the new fields, and refuses nobody.
 
-**Limits.** A retired node that still runs stays a member, since it may hold clients' transactions and must sign off. A host whose nodes never ran this release has no number on record. Clients check only the authority and the host's name. Telling them the serial numbers was not built: it would not protect a program that dials the retired host first, and no node refers a client there.
+**Limits.** A retired node that still runs stays a member, since it may hold clients' transactions and must sign off. A host whose nodes never ran this release has no number on record. Clients check only the authority and the host's name. Telling them the serial numbers was not built: it would not protect a program that dials the retired host first, and Python's gRPC library has no hook to look at a certificate before a call sends its token. A running client also keeps every address that it has learned, so only a restart makes it forget the host. `RetiredKeyTest.aClientThatHasHeardFromTheClusterSendsItsTokenToNoKeyThatIsShutOut` is marked for that.
 
 **Test.** `RetiredKeyTest` on real processes, and `TransportTest.aRetiredKeyNeitherSendsNorReceivesButIsToldSo`. In `ShutOutNodesTest`, `onceItHasStoppedNeitherACancelNorAnOutageOfTheCatalogLetsTheKeyIn` and `aKeyStaysInServiceWhileItsRetiredNodeRuns`.

@@ -1,6 +1,7 @@
 package org.branchgraph.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import com.google.common.io.MoreFiles;
@@ -16,6 +17,7 @@ import org.branchgraph.client.Database;
 import org.branchgraph.local.LocalCluster;
 import org.branchgraph.local.Poll;
 import org.branchgraph.local.Ports;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -62,6 +64,34 @@ class RetiredKeyTest {
     leaving.node(0).start();
     assertThat(Poll.until(PATIENCE, () -> answersSurveys(node))).isTrue();
     assertThat(run("retire", node, "--cancel").exitCode()).isZero();
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "clients check only the authority and the host's name",
+      failsWith = "what the retired host answered")
+  void aClientThatHasHeardFromTheClusterSendsItsTokenToNoKeyThatIsShutOut() {
+    Cli.json("certs", "--dir", home.resolve("secrets"), STAYING + ":" + port, LEAVING + ":" + port);
+    LocalCluster staying = up(STAYING);
+    LocalCluster leaving = up(LEAVING);
+    String node = LEAVING + ":" + port;
+    assertThat(run("retire", node).exitCode()).isZero();
+    leaving.down();
+    leaving.node(0).start();
+    Path log = home.resolve(LEAVING).resolve("logs/node-0.log");
+    assertThat(Poll.until(PATIENCE, () -> contentOf(log.toFile()).contains("key is shut out")))
+        .isTrue();
+    Config both = Config.load(staying.clientConfig()).withNodes(List.of(STAYING + ":" + port, node));
+
+    try (Database db = Database.connect(both)) {
+      db.call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance());
+      staying.node(0).kill();
+
+      assertThatThrownBy(
+              () -> db.call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance()))
+          .as("what the retired host answered")
+          .hasMessageNotContainingAny("key is shut out", "has not joined its cluster");
+    }
   }
 
   private boolean answersSurveys(String node) {
