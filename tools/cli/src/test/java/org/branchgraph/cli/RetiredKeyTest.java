@@ -81,7 +81,8 @@ class RetiredKeyTest {
     Path log = home.resolve(LEAVING).resolve("logs/node-0.log");
     assertThat(Poll.until(PATIENCE, () -> contentOf(log.toFile()).contains("key is shut out")))
         .isTrue();
-    Config both = Config.load(staying.clientConfig()).withNodes(List.of(STAYING + ":" + port, node));
+    Config both =
+        Config.load(staying.clientConfig()).withNodes(List.of(STAYING + ":" + port, node));
 
     try (Database db = Database.connect(both)) {
       db.call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance());
