@@ -36,6 +36,8 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [pace](design/pace.md) | When a lane gathers its work: clients say whether they wait |
 | [fewer-events](design/fewer-events.md) | Fewer wake-ups, packets and syncs |
 | [reply-bursts](design/reply-bursts.md) | A packed leader's replies, and what else its lane pays for |
+| [short-waits](design/short-waits.md) | A beat of 4 ms, no held reads, and a lane that wakes for its log. *Not in the product* |
+| [index-cache](design/index-cache.md) | Keeping the tables' indexes where the kernel cannot take them. *Not in the product* |
 | [batching](design/batching.md) | Finding out by trial whether batching pays. *Replaced* |
 | [inherited-reads](design/inherited-reads.md) | Caching what forks inherit, and reading it ahead |
 | [point-reads](design/point-reads.md) | Point reads of what forks inherit |
@@ -176,6 +178,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | --- | --- |
 | [simulation](design/simulation.md) | The seeded simulation, what it found, and the bugs planted in it |
 | [random-sources](design/random-sources.md) | Why one more message no longer changes a seed's workload and faults |
+| [test-schedule](design/test-schedule.md) | Where the tests' time goes, and how they are scheduled |
 | [fresh-seeds](measurements/fresh-seeds.md) | The simulation on seeds that no fix had seen |
 | [fault-harness](design/fault-harness.md) | Judging the histories of real processes |
 | [disturbed-benchmark](design/disturbed-benchmark.md) | The benchmark under disturbances, and with scenarios that wait |

@@ -139,3 +139,5 @@ The first guess was a pardon that full disks had refused; that fault was in forc
 `status` asked for `retire --lost`, which the simulated operator ran for an old disk but not for lost writes. It now does, and with that change alone the seed passes on that commit.
 
 **13 and 49 of `WritesTest`.** A write got no majority for 60 s, while one crash, boot or cut overlapped the next. Nothing promises progress then. With no new fault after 40 s of waiting, both seeds pass on that commit, within the same 60 s. So no group was stuck.
+
+`scripts/play-fresh-seeds` went on for 70 minutes on idle cores, on 2a3226a8. It played 2,375 seeds, and none failed. That commit has the separate random sources, but not joint consensus or the lease.
