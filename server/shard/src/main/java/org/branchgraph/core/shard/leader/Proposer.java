@@ -36,7 +36,6 @@ public final class Proposer {
    */
   private static final long IDLE_ENTRY_MILLIS = 1000;
 
-  private static final long ON_BEAT_NANOS = 1_000_000;
   private static final long BUSY_MILLIS = 100;
   private static final int IDLE_ENTRIES_TO_QUIESCE = 3;
 
@@ -446,19 +445,8 @@ public final class Proposer {
       lane.execute(this::flush);
     } else if (!flushDue) {
       flushDue = true;
-      if (isBeatUnused()) {
-        lane.atEndOfTurn(this::flushOnBeat);
-      } else {
-        lane.onMultipleOf(Pace.BEAT_MILLIS, () -> lane.atEndOfTurn(this::flushOnBeat));
-      }
+      lane.onMultipleOf(Pace.BEAT_MILLIS, () -> lane.atEndOfTurn(this::flushOnBeat));
     }
-  }
-
-  /** Whether a beat has just begun, and has had no entry. Its tick brings in most commits. */
-  private boolean isBeatUnused() {
-    long now = lane.nanos();
-    long sinceBeat = Math.floorMod(now, Pace.BEAT_MILLIS * 1_000_000);
-    return sinceBeat < ON_BEAT_NANOS && now - lastEntryNanos > sinceBeat;
   }
 
   /** Last in its turn, or the commits that arrive on the same tick would wait a whole beat. */
