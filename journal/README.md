@@ -36,6 +36,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [pace](design/pace.md) | When a lane gathers its work: clients say whether they wait |
 | [fewer-events](design/fewer-events.md) | Fewer wake-ups, packets and syncs |
 | [reply-bursts](design/reply-bursts.md) | A packed leader's replies, and what else its lane pays for |
+| [short-waits](design/short-waits.md) | A beat of 4 ms, no held reads, and a lane that wakes for its log |
 | [batching](design/batching.md) | Finding out by trial whether batching pays. *Replaced* |
 | [inherited-reads](design/inherited-reads.md) | Caching what forks inherit, and reading it ahead |
 | [point-reads](design/point-reads.md) | Point reads of what forks inherit |
