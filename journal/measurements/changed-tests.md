@@ -632,3 +632,4 @@ No second model has read these yet.
 | The marked tests of `LimitsOfRevivalTest` (two), `RevokedTokensTest` (two) and `UnheardOutagesTest` (one) | They demanded what no node can know, and now check the stated behaviour |
 | The two marked tests of a resume with memory, and that of a client suspended with its node | Deleted. The first two restarted a process under a whole seal, which shows nothing of the generation counter. `TrueSnapshotsTest` has the third case |
 | The campaign's clients | Once its operator has declared a node lost, they take a quarantine for `Unavailable` |
+| `BatchingTest`, the test of a patient read | Reads are [no longer held](../design/short-waits.md). In the same scene it now demands that one takes at most 1 ms more than a waiting client's, also while the disks are stuck |
