@@ -35,6 +35,15 @@ outgrows the cache only once its tables take about half of the machine's memory,
 
 Three real nodes with 150,000 entities and 400 commits a second had no major fault on a lane: cached, with blocks dropped, with content, or with the mappings paged out too.
 
+## The kernel's read-ahead
+
+With only the blocks dropped, workers read 4.4 times the bytes that they asked for, and 4.7 with the cache alone. I blamed the read-ahead for all of it. But a block of 1,750 bytes lies on 1.4 pages, which alone makes 3.3.
+The rest came when two neighbouring blocks were read, which the kernel takes for a scan: such pairs cost 3.8 times their bytes, and 1.8 with `POSIX_FADV_RANDOM`.
+
+Java gives no descriptor, so `TableFile` opens and reads through the C library. A read of 64 KiB or more asks for the next 256 KiB, so that scans still overlap with the disk; no cold scan was timed.
+On the three nodes the workers then read 2.8 times what they asked for, in one run. With the mappings paged out too they read 2.3 times, against 25 for the mapped tables, whose lanes took 682 major faults and read 1.5 GB.
+The state with content gave no figure: the machine was overloaded with both builds. Look-ups of single blocks stay at 3.2. From the page cache one took 7.2 to 11.8 µs, beside 8.5 to 11.6 for the mapped tables, which is within this machine's noise.
+
 ## What is left
 
 For up to 200 ms after a quiet spell a lane may still wait for a block or a page in `pread`, [as before](row-cache.md#keeping-lanes-off-the-disk). `RWF_NOWAIT` would end that, but not every file system has it.
