@@ -194,6 +194,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | Entry | Subject |
 | --- | --- |
 | [roofline](measurements/roofline.md) | What a commit of the night costs, beside the hardware's limits |
+| [mark-beside-the-night](measurements/mark-beside-the-night.md) | Why a mark that removes nothing is felt, and what should change |
 | [measuring](measurements/measuring.md) | How the benchmark measures, and finds the highest rate |
 | [cost-of-the-fixes](measurements/cost-of-the-fixes.md) | What the bug fixes cost, without faults and with a node killed |
 | [night-across-machines](measurements/night-across-machines.md) | The night across machines, with budgets for peers |
