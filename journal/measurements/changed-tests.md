@@ -691,6 +691,7 @@ The verdicts are those of a model that wrote none of these changes. That on `Rou
 | `HotForksTest` | Marked as a [known issue](../bugs/overload/hot-shards-pass-from-machine-to-machine.md), so it no longer guards the settled p99 |
 | `ContainmentTest.aMachineWithPackedLeadersFreezes` | Marked as a [known issue](../bugs/replication/some-shards-elect-late-after-a-freeze.md), on four seeds, so it no longer guards the slowest edit while the machine is frozen |
 | `TortureTest` | Divided into three classes, with the same cases |
+| `ContentSizesTest` | It once read a size of 0 on a saturated machine. It asked a node that it had only just started, and took the output of a failed command for a complete answer of 0. That is the likely cause; the output was not kept. It now waits for the node, and fails with the command's error |
 | `BootTest`, `BootOverlapTest`, `LastCopyTest`, `LostNodesReturnTest`, `PowerCutTest`, the campaign's operator | They accept the branches that `retire --lost` now quarantines, and then make their former checks | Sound. The quarantine is the new behaviour, and no check of the data has changed |
 | `Admin.revive` | It repeats the request while the reply names a wait, as the command does | Sound. `CommitLeaseTest` checks the wait itself |
 | `RevivalOfShardsTest.soDoesItForAClientThatWritesAsSoonAsTheCutHeals` | No longer marked. It runs on six nodes, and the lost ones hold no replica of the catalog. On three or five they could be its majority | Narrower than the marked test, rightly. `LimitsOfRevivalTest` has the other case |

@@ -38,6 +38,7 @@ class ContentSizesTest {
     // An orderly stop moves all content into files.
     cluster.node(0).stop();
     cluster.node(0).start();
+    cluster.awaitHealthy(Duration.ofMinutes(2));
   }
 
   @Test
@@ -68,9 +69,9 @@ class ContentSizesTest {
 
   private long bytesOf(String branch) {
     return Stream.generate(
-            () -> Cli.run("branch", "usage", branch, "--json", "--config", cluster.clientConfig()))
+            () -> Cli.json("branch", "usage", branch, "--config", cluster.clientConfig()))
         .limit(100)
-        .map(run -> run.document().path("branches").path(0))
+        .map(document -> document.required("branches").required(0))
         .filter(usage -> !usage.path("partial").asBoolean())
         .findFirst()
         .orElseThrow()
