@@ -123,7 +123,7 @@ public final class Account implements AutoCloseable {
       return failure;
     }
     for (Deadline patience = patience(deadline);
-        alarm.equals(budget.alarm()) && !patience.passed(); ) {
+        alarm.equals(budget.lastToStopWork()) && !patience.passed(); ) {
       deadline.lane().sleep(VERDICT_POLL_MILLIS);
     }
     return alarm.hasFreedHiddenMemory && alarm.suspects.get() == 1

@@ -39,9 +39,12 @@ public final class HeapBudget {
 
     volatile boolean hasFreedHiddenMemory;
 
-    Alarm(long number, long cutoffBytes) {
+    private final @Nullable Alarm earlier;
+
+    Alarm(long number, long cutoffBytes, @Nullable Alarm earlier) {
       this.number = number;
       this.cutoffBytes = cutoffBytes;
+      this.earlier = earlier;
     }
   }
 
@@ -131,15 +134,21 @@ public final class HeapBudget {
    * fails at its next step.
    */
   public void raiseAlarm(long cutoffBytes) {
-    alarm = new Alarm(alarms.incrementAndGet(), cutoffBytes);
+    alarm = new Alarm(alarms.incrementAndGet(), cutoffBytes, lastToStopWork());
     reclaimers.forEach(Runnable::run);
   }
 
   /** Says that much memory which no account had has come free since the alarm was raised. */
   public void noteHiddenMemoryFreed() {
-    if (alarm instanceof Alarm current) {
-      current.hasFreedHiddenMemory = true;
+    if (lastToStopWork() instanceof Alarm cause) {
+      cause.hasFreedHiddenMemory = true;
     }
+  }
+
+  /** Stopped work may drop its memory only after further alarms, which have stopped nothing. */
+  @Nullable Alarm lastToStopWork() {
+    Alarm current = alarm;
+    return current == null || current.suspects.get() > 0 ? current : current.earlier;
   }
 
   public void endAlarm() {
