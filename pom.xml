@@ -5,7 +5,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.branchgraph</groupId>
   <artifactId>branchgraph-parent</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <description>Branchgraph, a distributed graph store with branches.</description>
 

@@ -41,7 +41,7 @@ from branchgraph._query import Result
 from branchgraph._transaction import Transaction
 from branchgraph._values import Entity, Link, Value
 
-__version__ = "0.5.0"
+__version__ = "0.6.0"
 
 __all__ = [
     "Activity",

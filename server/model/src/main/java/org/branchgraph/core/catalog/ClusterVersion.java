@@ -15,14 +15,17 @@ import com.google.protobuf.UInt32Value;
  * @param newest the highest
  */
 public record ClusterVersion(String release, int oldest, int newest) {
-  public static final String RELEASE = "0.5.0";
-  public static final ClusterVersion SPOKEN = new ClusterVersion(RELEASE, 1, 3);
+  public static final String RELEASE = "0.6.0";
+  public static final ClusterVersion SPOKEN = new ClusterVersion(RELEASE, 1, 4);
 
   /** The version that release 0.4.1 brought. */
   public static final int SINCE_0_4_1 = 2;
 
   /** The version that release 0.5.0 brought. */
   public static final int SINCE_0_5_0 = 3;
+
+  /** The version that release 0.6.0 brought. */
+  public static final int SINCE_0_6_0 = 4;
 
   /** One row. */
   public static final CatalogTable<UInt32Value> TABLE =
