@@ -2,6 +2,7 @@ package org.branchgraph.server;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -11,6 +12,7 @@ import org.branchgraph.core.cluster.recovery.SetAside;
 import org.branchgraph.core.node.Host;
 import org.branchgraph.core.node.Node;
 import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.Pacer;
 import org.branchgraph.raft.RaftReplication;
 import org.branchgraph.raft.Wires;
 import org.branchgraph.raft.wal.LocalFolder;
@@ -29,6 +31,7 @@ record Machinery(
     SetAside setAside,
     RaftReplication replication,
     Lanes lanes,
+    Pacer pacer,
     HeapBudget heap,
     VmGeneration generation)
     implements Closeable {
@@ -46,6 +49,7 @@ record Machinery(
       throws IOException {
     int cores = Runtime.getRuntime().availableProcessors();
     Lanes lanes = new Lanes(laneCount, cores);
+    Pacer pacer = new Pacer(lanes.all(), ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
     HeapBudget heap = new HeapBudget(Runtime.getRuntime().maxMemory());
     Transport transport =
         new Transport(
@@ -63,7 +67,7 @@ record Machinery(
         new RaftReplication(
             new LocalFolder(folder.log(), tallies, folder.holdsOnlyCopy()), wires, store, alarms);
     return new Machinery(
-        transport, store, new SetAsideFolders(folder, store), replication, lanes, heap, generation);
+        transport, store, new SetAsideFolders(folder, store), replication, lanes, pacer, heap, generation);
   }
 
   /** Makes the node, whose peers are accepted from now on. */
@@ -78,6 +82,7 @@ record Machinery(
         transport.network(),
         transport.network(Traffic.REJOIN),
         lanes.all(),
+        pacer,
         heap,
         store,
         setAside,

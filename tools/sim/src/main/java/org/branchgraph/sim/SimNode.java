@@ -17,6 +17,7 @@ import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Pacer;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.sync.carry.Outside;
 import org.branchgraph.core.transaction.Gateway;
@@ -127,6 +128,7 @@ public final class SimNode implements Server {
                 process.network(Traffic.CALLS),
                 process.network(Traffic.REJOIN),
                 lanes,
+                new Pacer(lanes, lanes.getFirst()::nanos),
                 heap,
                 host.store(),
                 host.setAside(),

@@ -9,6 +9,7 @@ import org.branchgraph.core.log.Replication;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Pacer;
 import org.branchgraph.core.store.Store;
 
 /**
@@ -25,6 +26,7 @@ public record Host(
     Network network,
     Network rejoinNetwork,
     List<Lane> lanes,
+    Pacer pacer,
     HeapBudget heap,
     Store store,
     SetAside setAside,

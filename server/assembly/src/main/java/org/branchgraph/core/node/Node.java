@@ -76,7 +76,7 @@ public final class Node {
     indexMemory = new IndexMemory(heap);
     control = host.lanes().getFirst();
     tables = new TableCache(heap, control);
-    exchange = new Exchange(host.network(), host.lanes());
+    exchange = new Exchange(host.network(), host.lanes(), host.pacer());
     Rpc rpc = exchange.endpointFor(Exchange.CONTROL_SLOT);
     catalog = new CatalogService(rpc, host.store(), settings.seeds());
     tokenCopy = new TokenCopy(rpc, catalog, host.replication()::mayBeOld, host.requireNotResumed());

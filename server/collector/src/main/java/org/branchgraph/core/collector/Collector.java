@@ -9,7 +9,6 @@ import org.branchgraph.core.collector.mark.MarkWorker;
 import org.branchgraph.core.collector.mark.ScanService;
 import org.branchgraph.core.collector.prune.Pruner;
 import org.branchgraph.core.collector.prune.Reclaimer;
-import org.branchgraph.core.collector.scan.BackgroundThrottle;
 import org.branchgraph.core.collector.scan.CommitRate;
 import org.branchgraph.core.collector.sweep.BranchAccess;
 import org.branchgraph.core.collector.sweep.SweepService;
@@ -27,10 +26,7 @@ import org.branchgraph.core.view.Views;
 
 /** Sets up a node's part in collection. */
 public final class Collector {
-  private static final int REST_PER_PRUNING = 11;
 
-  /** Less, since a whole mark waits for its busiest node, and holds its memory meanwhile. */
-  private static final int REST_PER_MARKING = 2;
 
   /** What one of the node's lanes has. */
   public record LaneParts(Gateway gateway, Replicas replicas) {}
@@ -41,10 +37,6 @@ public final class Collector {
   public static void install(List<LaneParts> lanes, Store store) {
     Gateway control = lanes.getFirst().gateway();
     CommitRate commits = new CommitRate();
-    // Apart, so that a long mark cannot hold up pruning.
-    BackgroundThrottle marking = new BackgroundThrottle(control.lane(), commits, REST_PER_MARKING);
-    BackgroundThrottle pruning = new BackgroundThrottle(control.lane(), commits, REST_PER_PRUNING);
-    BackgroundThrottle tracing = new BackgroundThrottle(control.lane(), commits, REST_PER_MARKING);
     Allowance scanMemory = new Allowance(Budget.scanBytes());
     List<Gatekeeper.Gate> gates = new ArrayList<>();
     for (LaneParts parts : lanes) {
@@ -53,17 +45,17 @@ public final class Collector {
       gates.add(new Gatekeeper.Gate(gateway.lane(), gateway.transactions(), replicas));
       commits.add(
           gateway.lane(), () -> replicas.all().stream().mapToLong(Replica::commitsApplied).sum());
-      new ScanService(gateway.rpc(), gateway.catalog(), replicas, store, marking, scanMemory)
+      new ScanService(gateway.rpc(), gateway.catalog(), replicas, store, scanMemory)
           .start();
-      new Pruner(gateway.rpc(), gateway.catalog(), gateway.reader(), replicas, store, pruning)
+      new Pruner(gateway.rpc(), gateway.catalog(), gateway.reader(), replicas, store)
           .start();
       new Reclaimer(gateway.lane(), replicas, store, commits).start();
     }
     new Gatekeeper(control.rpc(), gates, commits).start();
-    installOnControlLane(control, tracing);
+    installOnControlLane(control);
   }
 
-  private static void installOnControlLane(Gateway control, BackgroundThrottle tracing) {
+  private static void installOnControlLane(Gateway control) {
     Rpc rpc = control.rpc();
     Catalog catalog = control.catalog();
     Clock clock = control.clock();
@@ -73,7 +65,7 @@ public final class Collector {
     HeapBudget heap = control.heap();
     Transactions transactions = control.transactions();
 
-    new MarkWorker(rpc, catalog, router, heap, tracing, () -> Budget.of(catalog.view()).markBytes())
+    new MarkWorker(rpc, catalog, router, heap, () -> Budget.of(catalog.view()).markBytes())
         .start();
     new SweepService(
             rpc,

@@ -3,6 +3,7 @@ package org.branchgraph.core.net;
 import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Pacer;
 
 /**
  * Hands a node's incoming frames to its lanes. A call names a slot, which picks the lane: slot 0 is
@@ -14,10 +15,10 @@ public final class Exchange {
 
   private final List<Rpc> endpoints = new ArrayList<>();
 
-  public Exchange(Network network, List<Lane> lanes) {
+  public Exchange(Network network, List<Lane> lanes, Pacer pacer) {
     Relays.Shared relayed = new Relays.Shared();
     for (Lane lane : lanes) {
-      endpoints.add(new Rpc(network, lane, endpoints.size(), this::endpointFor, relayed));
+      endpoints.add(new Rpc(network, lane, pacer, endpoints.size(), this::endpointFor, relayed));
     }
   }
 

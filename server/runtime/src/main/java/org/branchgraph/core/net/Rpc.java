@@ -17,6 +17,7 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Pace;
+import org.branchgraph.core.runtime.Pacer;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.SteadyMap;
 
@@ -55,6 +56,7 @@ public final class Rpc {
 
   private final Network network;
   private final Lane lane;
+  private final Pacer pacer;
   private final int laneIndex;
   private final IntFunction<Rpc> localEndpoints;
   private final Int2ObjectMap<Service<?, ?>> services = new Int2ObjectOpenHashMap<>();
@@ -68,11 +70,13 @@ public final class Rpc {
   Rpc(
       Network network,
       Lane lane,
+      Pacer pacer,
       int laneIndex,
       IntFunction<Rpc> localEndpoints,
       Relays.Shared relayed) {
     this.network = network;
     this.lane = lane;
+    this.pacer = pacer;
     this.laneIndex = laneIndex;
     this.localEndpoints = localEndpoints;
     // A late answer to a call made before a restart must match no new call.
@@ -86,6 +90,11 @@ public final class Rpc {
 
   public Lane lane() {
     return lane;
+  }
+
+  /** The node's, for all of its background work. */
+  public Pacer pacer() {
+    return pacer;
   }
 
   /** The number of the lane of this node that serves the slot, or 0 if that is this one. */
@@ -127,6 +136,7 @@ public final class Rpc {
   /** Sends the request once. Fails with {@code NO_REPLY} if no answer comes by the deadline. */
   public <Q extends MessageLite, R extends MessageLite> Promise<R> call(
       String node, int slot, Method<Q, R> method, Q request, Deadline deadline) {
+    Pace.Urgency urgency = note(lane.pace().ofClients());
     if (!node.equals(self())) {
       Call<R> call = register(node, method, deadline, new Promise<>());
       int patience = Math.clamp(deadline.millisLeft(), PATIENCE_MILLIS_MIN, Integer.MAX_VALUE);
@@ -139,13 +149,13 @@ public final class Rpc {
                   method.id(),
                   slot,
                   patience,
-                  lane.pace().ofClients())
+                  urgency)
               .with(request));
       return call.result();
     }
     Rpc target = localEndpoints.apply(slot);
     Promise<R> result =
-        equals(target) ? start(method, slot, request) : handOver(target, method, slot, request);
+        equals(target) ? start(method, slot, request) : handOver(target, method, slot, request, urgency);
     if (!result.isDone()) {
       register(node, method, deadline, result);
       long id = lastCall;
@@ -154,10 +164,16 @@ public final class Rpc {
     return result;
   }
 
+  private Pace.Urgency note(Pace.Urgency urgency) {
+    if (urgency != Pace.Urgency.NEUTRAL) {
+      pacer.noteRequest();
+    }
+    return urgency;
+  }
+
   private <Q extends MessageLite, R extends MessageLite> Promise<R> handOver(
-      Rpc target, Method<Q, R> method, int slot, Q request) {
+      Rpc target, Method<Q, R> method, int slot, Q request, Pace.Urgency urgency) {
     Promise<R> result = new Promise<>();
-    Pace.Urgency urgency = lane.pace().ofClients();
     target.lane.execute(
         () -> {
           target.lane.pace().notePeer(urgency);
@@ -214,7 +230,7 @@ public final class Rpc {
     if (lane.nanos() - arrivedNanos > header.patienceMillis() * 1_000_000L) {
       return;
     }
-    lane.pace().notePeer(header.urgency());
+    lane.pace().notePeer(note(header.urgency()));
     start(header, frame)
         .onDone(
             done -> {

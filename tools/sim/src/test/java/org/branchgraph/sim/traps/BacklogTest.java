@@ -1,5 +1,6 @@
 package org.branchgraph.sim.traps;
 
+import org.branchgraph.core.runtime.Pacer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Int64Value;
@@ -21,7 +22,8 @@ class BacklogTest {
 
   private static Rpc endpoint(World world, String address) {
     SimProcess process = world.newHost(address).boot();
-    Exchange exchange = new Exchange(process.network(Traffic.CALLS), List.of(process.newLane()));
+    var lanes = List.of(process.newLane());
+    Exchange exchange = new Exchange(process.network(Traffic.CALLS), lanes, new Pacer(lanes, lanes.getFirst()::nanos));
     process.network(Traffic.CALLS).listen(exchange.listener());
     return exchange.endpointFor(Exchange.CONTROL_SLOT);
   }

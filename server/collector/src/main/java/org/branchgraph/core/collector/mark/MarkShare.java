@@ -17,7 +17,6 @@ import java.util.PrimitiveIterator;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.collector.scan.BackgroundThrottle;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Account;
@@ -57,7 +56,6 @@ final class MarkShare {
   private final Rpc rpc;
   private final Router router;
   private final Lane lane;
-  private final BackgroundThrottle pace;
   private final int index;
   private final int firstRevision;
   private final boolean shared;
@@ -77,11 +75,9 @@ final class MarkShare {
       Rpc rpc,
       Router router,
       HeapBudget heap,
-      BackgroundThrottle pace,
       MarkPlan plan,
       CatalogView catalog,
       long bytesMax) {
-    this.pace = pace;
     this.rpc = rpc;
     this.router = router;
     this.lane = rpc.lane();
@@ -196,7 +192,7 @@ final class MarkShare {
         () -> {
           requireRunning();
           Parts mine = parts.await();
-          return slow ? pace.run(lane, () -> work.apply(mine)) : work.apply(mine);
+          return slow ? rpc.pacer().run(lane, () -> work.apply(mine)) : work.apply(mine);
         });
   }
 
@@ -251,7 +247,7 @@ final class MarkShare {
 
   private List<IntList> index(Homes homes) {
     List<Integer> all = IntStream.range(0, Homes.PARTS).boxed().toList();
-    return Parallel.map(lane, all, THREADS, part -> pace.run(lane, () -> homes.index(part)));
+    return Parallel.map(lane, all, THREADS, part -> rpc.pacer().run(lane, () -> homes.index(part)));
   }
 
   private void findShortcuts() {

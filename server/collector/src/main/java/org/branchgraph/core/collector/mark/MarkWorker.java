@@ -6,7 +6,6 @@ import com.google.protobuf.Empty;
 import java.util.function.LongSupplier;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.collector.scan.BackgroundThrottle;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
@@ -23,7 +22,6 @@ public final class MarkWorker {
   private final Catalog catalog;
   private final Router router;
   private final HeapBudget heap;
-  private final BackgroundThrottle pace;
   private final LongSupplier bytesMax;
   private @Nullable MarkShare share;
   private Deadline abandoned;
@@ -33,9 +31,7 @@ public final class MarkWorker {
       Catalog catalog,
       Router router,
       HeapBudget heap,
-      BackgroundThrottle pace,
       LongSupplier bytesMax) {
-    this.pace = pace;
     this.rpc = rpc;
     this.catalog = catalog;
     this.router = router;
@@ -65,7 +61,7 @@ public final class MarkWorker {
     abandoned = rpc.lane().deadline(ABANDONED_MILLIS);
     if (share == null || share.plan().getId() != plan.getId() || !share.follow(plan)) {
       endIf(true);
-      share = new MarkShare(rpc, router, heap, pace, plan, catalogView, bytesMax.getAsLong());
+      share = new MarkShare(rpc, router, heap, plan, catalogView, bytesMax.getAsLong());
     }
     return Empty.getDefaultInstance();
   }

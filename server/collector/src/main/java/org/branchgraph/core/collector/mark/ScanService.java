@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.collector.scan.BackgroundThrottle;
 import org.branchgraph.core.collector.scan.VersionCursor;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
@@ -33,7 +32,6 @@ public final class ScanService {
   private final Catalog catalog;
   private final Replicas replicas;
   private final Store store;
-  private final BackgroundThrottle pace;
   private final Allowance memory;
   private final Map<Integer, ScanCache> caches = new HashMap<>();
   private @Nullable Promise<Lineage> lineage;
@@ -46,13 +44,11 @@ public final class ScanService {
       Catalog catalog,
       Replicas replicas,
       Store store,
-      BackgroundThrottle pace,
       Allowance memory) {
     this.rpc = rpc;
     this.catalog = catalog;
     this.replicas = replicas;
     this.store = store;
-    this.pace = pace;
     this.memory = memory;
     idle = rpc.lane().deadline(0);
   }
@@ -87,7 +83,7 @@ public final class ScanService {
     long end = Math.min(request.getTo(), replica.shard().getTo());
     ShardScan scan = new ShardScan(store, branches, earlier, request, end);
     ScanPage page =
-        pace.run(
+        rpc.pacer().run(
             rpc.lane(),
             () -> {
               try (scan) {
@@ -132,7 +128,7 @@ public final class ScanService {
     request
         .getEntitiesList()
         .forEach(entity -> replica.requireHolds(Fingerprints.position(layer, entity)));
-    return pace.run(rpc.lane(), () -> names(layer, request.getEntitiesList()));
+    return rpc.pacer().run(rpc.lane(), () -> names(layer, request.getEntitiesList()));
   }
 
   /** With one cursor, which costs more to open than to move. */

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.collector.scan.BackgroundThrottle;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
@@ -35,7 +34,6 @@ public final class Pruner {
   private final Lane lane;
   private final Replicas replicas;
   private final Store store;
-  private final BackgroundThrottle pace;
   private final Map<Integer, HeldVersions> held = new HashMap<>();
   private final Map<Integer, PruneDeferral> backlogs = new HashMap<>();
   private Deadline fullScanRest;
@@ -45,14 +43,12 @@ public final class Pruner {
       Catalog catalog,
       ViewReader reader,
       Replicas replicas,
-      Store store,
-      BackgroundThrottle pace) {
+      Store store) {
     this.rpc = rpc;
     this.catalog = catalog;
     this.reader = reader;
     this.replicas = replicas;
     this.store = store;
-    this.pace = pace;
     lane = rpc.lane();
     fullScanRest = lane.deadline(0);
   }
@@ -86,7 +82,6 @@ public final class Pruner {
               reader,
               replica,
               store,
-              pace,
               holds,
               held.computeIfAbsent(replica.id(), unused -> new HeldVersions()));
       // A shard that fails is taken up again, from where its log says that it stands.

@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.collector.scan.BackgroundThrottle;
 import org.branchgraph.core.collector.scan.SpanReading;
 import org.branchgraph.core.collector.scan.VersionCursor;
 import org.branchgraph.core.graph.Condemned;
@@ -63,7 +62,6 @@ final class ShardPruning {
   private final ViewReader reader;
   private final Replica replica;
   private final Store store;
-  private final BackgroundThrottle pace;
   private final Holds holds;
   private final HeldVersions held;
   private final Shard shard;
@@ -78,7 +76,6 @@ final class ShardPruning {
       ViewReader reader,
       Replica replica,
       Store store,
-      BackgroundThrottle pace,
       Holds holds,
       HeldVersions held) {
     this.held = held;
@@ -86,7 +83,6 @@ final class ShardPruning {
     this.reader = reader;
     this.replica = replica;
     this.store = store;
-    this.pace = pace;
     this.holds = holds;
     shard = replica.shard();
     term = replica.status(0).getTerm();
@@ -171,7 +167,7 @@ final class ShardPruning {
     for (Stop stop = new Stop(0, new byte[0]); stop.start() < starts.length; ) {
       Stop from = stop;
       Gleaning gleaning = new Gleaning(this::needs, lastCommits);
-      stop = pace.run(rpc.lane(), () -> glean(gleaning, starts, width, from));
+      stop = rpc.pacer().run(rpc.lane(), () -> glean(gleaning, starts, width, from));
       held.addAll(gleaning.held(), holds);
       remove(gleaning.finds());
     }

@@ -14,7 +14,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.branchgraph.core.collector.fence.Fences;
-import org.branchgraph.core.collector.scan.BackgroundThrottle;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.runtime.Deadline;
@@ -31,6 +30,7 @@ final class Crew {
   private static final int BUSY_NODES_PER_REQUEST = 8;
 
   private static final int BUSY_REQUESTS_MIN = 2;
+  private static final long QUIET_COMMITS_PER_SECOND = 20;
 
   /** Makes the crews of one pass. */
   static final class Factory {
@@ -54,7 +54,7 @@ final class Crew {
       return new Crew(
           branch,
           poll.answered().stream().filter(holders::contains).limit(NODES_MAX).toList(),
-          poll.commitsPerSecond() > BackgroundThrottle.QUIET_COMMITS_PER_SECOND
+          poll.commitsPerSecond() > QUIET_COMMITS_PER_SECOND
               ? whileBusy
               : new Gate(Integer.MAX_VALUE));
     }

@@ -1,0 +1,211 @@
+package org.branchgraph.core.runtime;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Gives all of a node's background work one share of the processors, by what it costs the clients.
+ * Any thread may call.
+ *
+ * <p>While the node serves no clients there is no limit. Otherwise the share starts at a floor,
+ * grows while it is used and the node shows no {@link Strain}, and halves when it does. Pieces of
+ * work take turns in the order of their arrival, so the floor bounds the time of every job. See
+ * journal/design/pacer.md.
+ */
+public final class Pacer {
+  /** The share, in cores, that no strain takes away. */
+  public static final double CORES_MIN = 0.15;
+
+  private static final double CORES_MAX = 16;
+
+  /** Slow, since all nodes of a machine grow into the same spare cores. */
+  private static final double CORES_GAINED = 0.02;
+
+  private static final double GROWTH = 1.04;
+  private static final long MILLISECOND = 1_000_000;
+  private static final long PERIOD_NANOS = 50 * MILLISECOND;
+
+  /** How long a client's request counts, and how long an unused share is remembered. */
+  private static final long MEMORY_NANOS = 1000 * MILLISECOND;
+
+  /** A piece that was too long must not make the calls behind it time out. */
+  private static final long REST_NANOS_MAX = 150 * MILLISECOND;
+
+  /** A thread's job works for so long between rests. A lane that shares its core waits as long. */
+  private static final long SLICE_NANOS = 2 * MILLISECOND;
+
+  private record Waiter(Lane lane, Promise<Done> turn) {}
+
+  private final Lane clock;
+  private final LongSupplier threadNanos;
+  private final Strain strain;
+  private final Queue<Waiter> waiting = new ArrayDeque<>();
+  private volatile long requestedNanos;
+  private double cores = CORES_MIN;
+  private long adjustedNanos;
+  private long paidUntilNanos;
+  private boolean heldBack;
+  private boolean slowedElsewhere;
+  private int running;
+  private long workedNanos;
+
+  /**
+   * @param threadNanos the processor time that the calling thread has had
+   */
+  public Pacer(List<? extends Lane> lanes, LongSupplier threadNanos) {
+    this.threadNanos = threadNanos;
+    clock = lanes.getFirst();
+    strain = new Strain(lanes);
+    paidUntilNanos = clock.nanos();
+    adjustedNanos = paidUntilNanos;
+    requestedNanos = paidUntilNanos - MEMORY_NANOS;
+  }
+
+  /** Notes a client's request, or a call that is made for one. */
+  public void noteRequest() {
+    long now = clock.nanos();
+    // So that the lanes mostly only read it.
+    if (now - requestedNanos > PERIOD_NANOS) {
+      requestedNanos = now;
+    }
+  }
+
+  /** Notes that clients have waited for something that no processor shows, such as the disk. */
+  public synchronized void noteStrain() {
+    slowedElsewhere = true;
+  }
+
+  /** Whether there are clients to give way to. */
+  public boolean hasClients() {
+    return clock.nanos() - requestedNanos < MEMORY_NANOS;
+  }
+
+  /** The present share; infinite without clients. */
+  public synchronized double cores() {
+    return hasClients() ? adjust() : Double.POSITIVE_INFINITY;
+  }
+
+  /** The processor time of all work that was charged. */
+  public synchronized long workedNanos() {
+    return workedNanos;
+  }
+
+  /**
+   * Runs work of some milliseconds on a worker thread, when its turn has come. Call it in a fiber
+   * of the lane.
+   */
+  public <T> T run(Lane lane, Supplier<T> work) {
+    if (!hasClients()) {
+      return lane.offload(() -> measure(work, rest -> {})).await();
+    }
+    enter(lane).await();
+    long[] restNanos = {0};
+    try {
+      return lane.offload(() -> measure(work, rest -> restNanos[0] = rest)).await();
+    } finally {
+      // The result need not wait for the rest, but the next piece does.
+      lane.schedule(restNanos[0] / MILLISECOND, this::leave);
+    }
+  }
+
+  /**
+   * Charges work that the calling fiber has done by other means, such as on its lane or through
+   * commits, and waits until that is paid for.
+   */
+  public void rest(Lane lane, long workNanos) {
+    long millis = charge(workNanos, workNanos) / MILLISECOND;
+    if (millis > 0) {
+      lane.sleep(millis);
+    }
+  }
+
+  /**
+   * For a job with a thread of its own, which runs the result often and is then made to sleep now
+   * and then. Make it on that thread, as the job begins.
+   *
+   * @param sleep takes nanoseconds
+   */
+  public Runnable restsFor(LongConsumer sleep) {
+    return new Runnable() {
+      private long began = clock.nanos();
+      private long computed = threadNanos.getAsLong();
+
+      @Override
+      public void run() {
+        long elapsed = clock.nanos() - began;
+        if (elapsed >= SLICE_NANOS) {
+          long rest = charge(elapsed, threadNanos.getAsLong() - computed);
+          if (rest > 0) {
+            sleep.accept(rest);
+          }
+          began = clock.nanos();
+          computed = threadNanos.getAsLong();
+        }
+      }
+    };
+  }
+
+  private <T> T measure(Supplier<T> work, LongConsumer rest) {
+    long began = clock.nanos();
+    long computed = threadNanos.getAsLong();
+    try {
+      return work.get();
+    } finally {
+      rest.accept(charge(clock.nanos() - began, threadNanos.getAsLong() - computed));
+    }
+  }
+
+  /** Returns how long to rest after work that has just ended. */
+  private synchronized long charge(long elapsedNanos, long computedNanos) {
+    workedNanos += computedNanos;
+    if (!hasClients()) {
+      return 0;
+    }
+    strain.noteWork(elapsedNanos, computedNanos);
+    long now = clock.nanos();
+    long owed = Math.max(paidUntilNanos - now, -elapsedNanos) + (long) (computedNanos / adjust());
+    paidUntilNanos = now + Math.min(owed, REST_NANOS_MAX);
+    heldBack |= owed > 0;
+    return Math.clamp(owed, 0, REST_NANOS_MAX);
+  }
+
+  /** Measures only while there is work to pace, so an idle node is never woken for it. */
+  private double adjust() {
+    long now = clock.nanos();
+    if (now - adjustedNanos >= PERIOD_NANOS) {
+      boolean strained = strain.sample(now) || slowedElsewhere;
+      if (now - adjustedNanos >= MEMORY_NANOS) {
+        cores = CORES_MIN;
+      } else if (strained) {
+        cores = Math.max(CORES_MIN, cores / 2);
+      } else if (heldBack || !waiting.isEmpty()) {
+        cores = Math.min(CORES_MAX, cores * GROWTH + CORES_GAINED);
+      }
+      adjustedNanos = now;
+      heldBack = false;
+      slowedElsewhere = false;
+    }
+    return cores;
+  }
+
+  private synchronized Promise<Done> enter(Lane lane) {
+    if (waiting.isEmpty() && running < cores()) {
+      running++;
+      return Promise.of(Done.DONE);
+    }
+    Waiter waiter = new Waiter(lane, new Promise<>());
+    waiting.add(waiter);
+    return waiter.turn();
+  }
+
+  private synchronized void leave() {
+    for (running--; !waiting.isEmpty() && running < cores(); running++) {
+      Waiter next = waiting.remove();
+      next.lane().execute(() -> next.turn().complete(Done.DONE));
+    }
+  }
+}
