@@ -49,7 +49,8 @@ record Machinery(
       throws IOException {
     int cores = Runtime.getRuntime().availableProcessors();
     Lanes lanes = new Lanes(laneCount, cores);
-    Pacer pacer = new Pacer(lanes.all(), ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
+    Pacer pacer =
+        new Pacer(lanes.all(), ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
     HeapBudget heap = new HeapBudget(Runtime.getRuntime().maxMemory());
     Transport transport =
         new Transport(
@@ -67,7 +68,14 @@ record Machinery(
         new RaftReplication(
             new LocalFolder(folder.log(), tallies, folder.holdsOnlyCopy()), wires, store, alarms);
     return new Machinery(
-        transport, store, new SetAsideFolders(folder, store), replication, lanes, pacer, heap, generation);
+        transport,
+        store,
+        new SetAsideFolders(folder, store),
+        replication,
+        lanes,
+        pacer,
+        heap,
+        generation);
   }
 
   /** Makes the node, whose peers are accepted from now on. */

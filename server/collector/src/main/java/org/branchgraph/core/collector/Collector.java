@@ -27,7 +27,6 @@ import org.branchgraph.core.view.Views;
 /** Sets up a node's part in collection. */
 public final class Collector {
 
-
   /** What one of the node's lanes has. */
   public record LaneParts(Gateway gateway, Replicas replicas) {}
 
@@ -45,10 +44,8 @@ public final class Collector {
       gates.add(new Gatekeeper.Gate(gateway.lane(), gateway.transactions(), replicas));
       commits.add(
           gateway.lane(), () -> replicas.all().stream().mapToLong(Replica::commitsApplied).sum());
-      new ScanService(gateway.rpc(), gateway.catalog(), replicas, store, scanMemory)
-          .start();
-      new Pruner(gateway.rpc(), gateway.catalog(), gateway.reader(), replicas, store)
-          .start();
+      new ScanService(gateway.rpc(), gateway.catalog(), replicas, store, scanMemory).start();
+      new Pruner(gateway.rpc(), gateway.catalog(), gateway.reader(), replicas, store).start();
       new Reclaimer(gateway.lane(), replicas, store, commits).start();
     }
     new Gatekeeper(control.rpc(), gates, commits).start();
@@ -65,8 +62,7 @@ public final class Collector {
     HeapBudget heap = control.heap();
     Transactions transactions = control.transactions();
 
-    new MarkWorker(rpc, catalog, router, heap, () -> Budget.of(catalog.view()).markBytes())
-        .start();
+    new MarkWorker(rpc, catalog, router, heap, () -> Budget.of(catalog.view()).markBytes()).start();
     new SweepService(
             rpc,
             views,

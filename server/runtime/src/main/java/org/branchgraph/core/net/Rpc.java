@@ -142,20 +142,15 @@ public final class Rpc {
       int patience = Math.clamp(deadline.millisLeft(), PATIENCE_MILLIS_MIN, Integer.MAX_VALUE);
       network.send(
           node,
-          new Frame(
-                  Frame.REQUEST,
-                  laneIndex,
-                  lastCall,
-                  method.id(),
-                  slot,
-                  patience,
-                  urgency)
+          new Frame(Frame.REQUEST, laneIndex, lastCall, method.id(), slot, patience, urgency)
               .with(request));
       return call.result();
     }
     Rpc target = localEndpoints.apply(slot);
     Promise<R> result =
-        equals(target) ? start(method, slot, request) : handOver(target, method, slot, request, urgency);
+        equals(target)
+            ? start(method, slot, request)
+            : handOver(target, method, slot, request, urgency);
     if (!result.isDone()) {
       register(node, method, deadline, result);
       long id = lastCall;

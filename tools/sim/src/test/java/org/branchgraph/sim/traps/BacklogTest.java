@@ -1,6 +1,5 @@
 package org.branchgraph.sim.traps;
 
-import org.branchgraph.core.runtime.Pacer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Int64Value;
@@ -10,6 +9,7 @@ import java.util.stream.IntStream;
 import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Pacer;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.world.SimProcess;
 import org.branchgraph.sim.world.Traffic;
@@ -23,7 +23,9 @@ class BacklogTest {
   private static Rpc endpoint(World world, String address) {
     SimProcess process = world.newHost(address).boot();
     var lanes = List.of(process.newLane());
-    Exchange exchange = new Exchange(process.network(Traffic.CALLS), lanes, new Pacer(lanes, lanes.getFirst()::nanos));
+    Exchange exchange =
+        new Exchange(
+            process.network(Traffic.CALLS), lanes, new Pacer(lanes, lanes.getFirst()::nanos));
     process.network(Traffic.CALLS).listen(exchange.listener());
     return exchange.endpointFor(Exchange.CONTROL_SLOT);
   }

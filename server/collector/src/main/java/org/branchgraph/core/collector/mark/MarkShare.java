@@ -72,12 +72,7 @@ final class MarkShare {
   private boolean ended;
 
   MarkShare(
-      Rpc rpc,
-      Router router,
-      HeapBudget heap,
-      MarkPlan plan,
-      CatalogView catalog,
-      long bytesMax) {
+      Rpc rpc, Router router, HeapBudget heap, MarkPlan plan, CatalogView catalog, long bytesMax) {
     this.rpc = rpc;
     this.router = router;
     this.lane = rpc.lane();

@@ -27,11 +27,7 @@ public final class MarkWorker {
   private Deadline abandoned;
 
   public MarkWorker(
-      Rpc rpc,
-      Catalog catalog,
-      Router router,
-      HeapBudget heap,
-      LongSupplier bytesMax) {
+      Rpc rpc, Catalog catalog, Router router, HeapBudget heap, LongSupplier bytesMax) {
     this.rpc = rpc;
     this.catalog = catalog;
     this.router = router;

@@ -39,12 +39,7 @@ public final class ScanService {
   private int scans;
   private Deadline idle;
 
-  public ScanService(
-      Rpc rpc,
-      Catalog catalog,
-      Replicas replicas,
-      Store store,
-      Allowance memory) {
+  public ScanService(Rpc rpc, Catalog catalog, Replicas replicas, Store store, Allowance memory) {
     this.rpc = rpc;
     this.catalog = catalog;
     this.replicas = replicas;
@@ -83,13 +78,14 @@ public final class ScanService {
     long end = Math.min(request.getTo(), replica.shard().getTo());
     ShardScan scan = new ShardScan(store, branches, earlier, request, end);
     ScanPage page =
-        rpc.pacer().run(
-            rpc.lane(),
-            () -> {
-              try (scan) {
-                return scan.page();
-              }
-            });
+        rpc.pacer()
+            .run(
+                rpc.lane(),
+                () -> {
+                  try (scan) {
+                    return scan.page();
+                  }
+                });
     if (!request.getSample()) {
       cache.keep(scan.reusable());
     }

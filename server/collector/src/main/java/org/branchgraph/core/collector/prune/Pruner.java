@@ -38,12 +38,7 @@ public final class Pruner {
   private final Map<Integer, PruneDeferral> backlogs = new HashMap<>();
   private Deadline fullScanRest;
 
-  public Pruner(
-      Rpc rpc,
-      Catalog catalog,
-      ViewReader reader,
-      Replicas replicas,
-      Store store) {
+  public Pruner(Rpc rpc, Catalog catalog, ViewReader reader, Replicas replicas, Store store) {
     this.rpc = rpc;
     this.catalog = catalog;
     this.reader = reader;

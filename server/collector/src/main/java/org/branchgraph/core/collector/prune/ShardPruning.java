@@ -72,12 +72,7 @@ final class ShardPruning {
   private long judged;
 
   ShardPruning(
-      Rpc rpc,
-      ViewReader reader,
-      Replica replica,
-      Store store,
-      Holds holds,
-      HeldVersions held) {
+      Rpc rpc, ViewReader reader, Replica replica, Store store, Holds holds, HeldVersions held) {
     this.held = held;
     this.rpc = rpc;
     this.reader = reader;
