@@ -183,8 +183,8 @@ final class Session implements Connection.Listener {
       return;
     }
     boolean few = calls.incrementAndGet() <= BUSY_CALLS && awaitedByLoop.get() == 0;
-    call.blocks = call.caller.isAboutToBlock();
-    if (few && greeted && call.blocks && !call.request.hasRollback()) {
+    boolean blocks = call.caller.isAboutToBlock();
+    if (few && greeted && blocks && !call.request.hasRollback()) {
       call.waiter = Thread.currentThread();
     }
     outbox.add(call);
@@ -242,7 +242,7 @@ final class Session implements Connection.Listener {
   }
 
   private Requests.Builder nextBatch() {
-    var batch = Requests.newBuilder().setPatient(true).setPipelined(true);
+    var batch = Requests.newBuilder().setPatient(true);
     long now = System.nanoTime();
     int bytes = 0;
     for (Call call; bytes < BATCH_BYTES && (call = outbox.poll()) != null; ) {
@@ -272,7 +272,6 @@ final class Session implements Connection.Listener {
       }
       bytes += request.getSerializedSize();
       batch.addRequests(request).setPatient(batch.getPatient() && !call.hurried);
-      batch.setPipelined(batch.getPipelined() && !call.blocks);
     }
     return batch;
   }

@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
  */
 public final class Pace {
   /** A longer one would take the median edit past 10 ms: see journal/design/pace.md. */
-  public static final long BEAT_MILLIS = 8;
+  public static final long BEAT_MILLIS = 4;
 
   private static final long TICK_NANOS = 2_000_000;
 

@@ -89,7 +89,6 @@ final class Connection {
         Requests.newBuilder()
             .addRequests(request)
             .setPatient(patient)
-            .setPipelined(patient)
             .build());
   }
 

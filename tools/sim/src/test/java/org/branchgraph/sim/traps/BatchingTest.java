@@ -53,7 +53,7 @@ class BatchingTest {
   }
 
   @Test
-  void aPatientReadLeavesWithTheNextCommitsAndWaitsNoLongerThanABeatIfTheyAreStuck() {
+  void aPatientReadWaitsForNoCommitsEvenIfTheyAreStuck() {
     Stage.playOnce(
         stage -> {
           long past = stage.main.latestStamp();
@@ -63,11 +63,10 @@ class BatchingTest {
               stage.world.start(() -> offer(stage, patient, 2 * SETTLING_MILLIS));
           stage.world.sleep(SETTLING_MILLIS);
           long atOnce = medianReadMillis(stage, waiting, past);
-          assertThat(medianReadMillis(stage, patient, past)).isGreaterThan(atOnce);
+          assertThat(medianReadMillis(stage, patient, past)).isLessThanOrEqualTo(atOnce + 1);
 
           stage.cluster.nodes().forEach(node -> node.host().setDiskStuck(true));
-          assertThat(medianReadMillis(stage, patient, past))
-              .isBetween(Pace.BEAT_MILLIS, atOnce + 2 * Pace.BEAT_MILLIS);
+          assertThat(medianReadMillis(stage, patient, past)).isLessThanOrEqualTo(atOnce + 1);
           stage.cluster.nodes().forEach(node -> node.host().setDiskStuck(false));
           others.await();
         });

@@ -40,7 +40,6 @@ public final class Session {
   private static final long STANDSTILL_MILLIS_MIN = 1000;
   private static final int BUSY_REQUESTS = 48;
   private static final int BATCH_BYTES = 1 << 20;
-  private static final int WAITING_BYTES_MAX = 16 << 10;
 
   /** Told of each request as it arrives. */
   @FunctionalInterface
@@ -50,7 +49,6 @@ public final class Session {
 
   private final Clock clock;
   private final AdmissionControl.User admission;
-  private final ReplyBursts bursts;
   private final Referrals referrals;
   private final Resolver resolver;
   private final Supplier<ClientTransaction> transactions;
@@ -66,10 +64,6 @@ public final class Session {
   private Meter meter = (requestId, operation) -> {};
   private ReplyBatch outgoing = new ReplyBatch();
   private int inFlight;
-
-  /** Whether no caller loses time if a read is answered a little later. */
-  private boolean readsMayWait;
-
   private boolean flushDue;
   private long batchesSent;
   private long heardNanos;
@@ -80,7 +74,6 @@ public final class Session {
       Lane lane,
       Clock clock,
       AdmissionControl.User admission,
-      ReplyBursts bursts,
       StartQueue starts,
       Referrals referrals,
       Resolver resolver,
@@ -92,7 +85,6 @@ public final class Session {
     this.lane = lane;
     this.clock = clock;
     this.admission = admission;
-    this.bursts = bursts;
     this.referrals = referrals;
     this.resolver = resolver;
     this.transactions = transactions;
@@ -131,7 +123,6 @@ public final class Session {
     if (requests.getRequestsCount() == 0) {
       greet();
     } else {
-      readsMayWait = requests.getPatient() && requests.getPipelined();
       Pace.Urgency urgency = requests.getPatient() ? Pace.Urgency.PATIENT : Pace.Urgency.HURRIED;
       lane.pace().noteClient(urgency, requests.getRequestsCount());
     }
@@ -206,9 +197,6 @@ public final class Session {
 
     void start() {
       inFlight++;
-      if (request.hasCommit()) {
-        bursts.commitBegan();
-      }
       admission.beginRequest();
       if (request.hasResolve()) {
         lane.start(this::resolve).onDone(done -> answer(done.failure()));
@@ -257,19 +245,8 @@ public final class Session {
 
     private void answer(@Nullable Failure failure) {
       inFlight--;
-      if (request.hasCommit()) {
-        bursts.commitAnswered();
-      }
       admission.endRequest();
-      if (failure != null) {
-        send(ReplyDraft.of(request.getId(), referrals.explain(failure)));
-      } else if (request.getLast()
-          && request.hasGet()
-          && ReplyBursts.isFresh(lane.nanos() - beganNanos)) {
-        sendWithBurst(reply);
-      } else {
-        send(reply);
-      }
+      send(failure == null ? reply : ReplyDraft.of(request.getId(), referrals.explain(failure)));
     }
   }
 
@@ -338,26 +315,6 @@ public final class Session {
     if (outgoing.size() >= BATCH_BYTES) {
       flush();
     } else {
-      greet();
-    }
-  }
-
-  /** For the answer that ends a transaction, so that no transaction waits more than once. */
-  private void sendWithBurst(ReplyDraft reply) {
-    if (!readsMayWait || flushDue || !bursts.isOneComing()) {
-      send(reply);
-      return;
-    }
-    outgoing.add(reply);
-    if (outgoing.size() >= WAITING_BYTES_MAX) {
-      flush();
-    } else if (outgoing.replies().size() == 1) {
-      bursts.join(this::sendWhatWaits);
-    }
-  }
-
-  private void sendWhatWaits() {
-    if (!outgoing.replies().isEmpty()) {
       greet();
     }
   }

@@ -32,7 +32,6 @@ public final class Sessions {
   private final HeapBudget heap;
   private final QueryEngine.Factory queries;
   private final AdmissionControl admission = new AdmissionControl();
-  private final ReplyBursts bursts;
   private final StartQueue starts;
   private final Set<Session> open = new LinkedHashSet<>();
   private final Tabs tabs;
@@ -57,7 +56,6 @@ public final class Sessions {
     this.heap = heap;
     this.queries = queries;
     this.starts = starts;
-    bursts = new ReplyBursts(lane);
     tabs =
         new Tabs(
             lane,
@@ -101,7 +99,6 @@ public final class Sessions {
             lane,
             clock,
             admission.of(caller.user()),
-            bursts,
             starts,
             referrals,
             resolver,
