@@ -33,7 +33,7 @@ record Threads(ExecutorService executor, Alarm alarm) implements Background {
         () -> {
           try {
             T value = work.call();
-            lane.execute(() -> result.complete(value));
+            lane.executePromptly(() -> result.complete(value));
           } catch (Failure failure) {
             lane.execute(() -> result.fail(failure));
           }

@@ -48,6 +48,13 @@ final class Links {
     return hello.get();
   }
 
+  /** Entries and their acknowledgements come in batches, so waiting would gather nothing more. */
+  void attached(TlsSocket socket) {
+    if (network.isForLog() && loop instanceof RestingLoop resting) {
+      resting.wakeFor(socket.fd());
+    }
+  }
+
   void send(String node, byte[] frame) {
     PeerConnection connection = connections.get(node);
     if (connection == null) {

@@ -64,6 +64,7 @@ final class PeerConnection implements TlsSocket.User {
   @Override
   public void attached(TlsSocket ready) {
     socket = ready;
+    links.attached(ready);
   }
 
   @Override

@@ -94,6 +94,10 @@ final class PeerNetwork implements Network {
     return new Hello(traffic, lane, own.cluster(), own.revival(), self());
   }
 
+  boolean isForLog() {
+    return traffic == Traffic.LOG;
+  }
+
   boolean isForRejoining() {
     return traffic == Traffic.REJOIN;
   }

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.unix.FileDescriptor;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -14,7 +15,6 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.branchgraph.core.runtime.FailingJobs;
@@ -23,6 +23,7 @@ import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Pace;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stopwatch;
+import org.branchgraph.transport.RestingLoop;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +53,7 @@ final class ThreadLane implements Lane {
   private final Timers timers = new Timers();
   private final FailingJobs failingJobs = new FailingJobs();
   private final Pace pace = new Pace(System::nanoTime);
+  private final Rest rest = new Rest();
   private final RandomGenerator random;
   private final Executor workers;
   private final Thread thread;
@@ -69,14 +71,24 @@ final class ThreadLane implements Lane {
     this.workers = workers;
     thread = new FastThreadLocalThread(this::loop, name);
     thread.setDaemon(true);
-    sockets =
-        new ManualIoEventLoop(thread, EpollIoHandler.newFactory()) {
-          @Override
-          protected boolean canBlock() {
-            return !running || (ready.isEmpty() && last.isEmpty() && arrivals.isEmpty());
-          }
-        };
+    sockets = new SocketLoop();
     thread.start();
+  }
+
+  private final class SocketLoop extends ManualIoEventLoop implements RestingLoop {
+    SocketLoop() {
+      super(thread, EpollIoHandler.newFactory());
+    }
+
+    @Override
+    protected boolean canBlock() {
+      return !running || (ready.isEmpty() && last.isEmpty() && arrivals.isEmpty());
+    }
+
+    @Override
+    public void wakeFor(FileDescriptor socket) {
+      rest.wakeFor(socket);
+    }
   }
 
   EventLoop sockets() {
@@ -97,6 +109,7 @@ final class ThreadLane implements Lane {
   void closeSockets() {
     var unused = sockets.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     Uninterruptibles.joinUninterruptibly(thread);
+    rest.close();
   }
 
   @Override
@@ -108,6 +121,12 @@ final class ThreadLane implements Lane {
       arrivals.add(task);
       sockets.wakeup();
     }
+  }
+
+  @Override
+  public void executePromptly(Runnable task) {
+    execute(task);
+    rest.cutShort();
   }
 
   @Override
@@ -205,14 +224,17 @@ final class ThreadLane implements Lane {
     }
   }
 
-  /** Lets work gather until the tick after the last wake-up. Nothing wakes it meanwhile. */
+  /**
+   * Lets work gather until the tick after the last wake-up. Only the log's packets and syncs wake
+   * it meanwhile, since each of those is a whole batch already.
+   */
   private void rest() {
     long period = pace.tickNanos();
     if (ready.isEmpty() && period > 0) {
       long now = nanos();
       long tick = (Math.floorDiv(wokeNanos, period) + 1) * period;
       if (tick > now) {
-        LockSupport.parkNanos(tick - now);
+        rest.sleep(tick - now);
         idleNanos += nanos() - now;
       }
     }
@@ -238,6 +260,7 @@ final class ThreadLane implements Lane {
 
   /** Returns whether it ran them all in time. */
   private boolean runTasks() {
+    rest.reset();
     for (int count = arrivals.size(); count > 0; count--) {
       ready.add(arrivals.remove());
     }

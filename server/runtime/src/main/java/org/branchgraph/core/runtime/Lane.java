@@ -7,7 +7,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An event loop. Other threads may call only {@link #execute}, {@link #submit} and {@link #nanos}.
+ * An event loop. Other threads may call only {@link #execute}, {@link #executePromptly}, {@link
+ * #submit} and {@link #nanos}.
  */
 public interface Lane extends Executor {
   /** A delayed task that is seldom needed. Once it is not, the lane may drop it and sleep on. */
@@ -18,6 +19,11 @@ public interface Lane extends Executor {
   /** Queues a task. Tasks from one thread run in order. One that throws stops the node. */
   @Override
   void execute(Runnable task);
+
+  /** As {@link #execute}, and wakes a lane that is letting its work gather until the next tick. */
+  default void executePromptly(Runnable task) {
+    execute(task);
+  }
 
   void schedule(long delayMillis, Runnable task);
 

@@ -13,15 +13,13 @@ import java.util.function.LongSupplier;
  * tight loop gets its answers at once on a quiet lane, and cannot raise the cost of a busy one.
  */
 public final class Pace {
-  /** A longer one would take the median edit past 10 ms: see journal/design/pace.md. */
+  /** A commit waits half of it on average. journal/design/short-waits.md has what it costs. */
   public static final long BEAT_MILLIS = 4;
 
-  private static final long TICK_NANOS = 2_000_000;
+  private static final long TICK_NANOS = BEAT_MILLIS * 1_000_000;
 
   /** For a lane that other lanes wait for: they should have its answer by their own next tick. */
   private static final long SHORT_TICK_NANOS = 1_000_000;
-
-  private static final int FOLLOWED_ENTRIES_MIN = 8;
 
   /** With fewer calls in a window, a short tick would add more wake-ups than it saves. */
   private static final int CALLS_MIN = 200;
@@ -48,7 +46,6 @@ public final class Pace {
   private final Demand all = new Demand(REQUESTS_MIN);
   private final Demand ofClients = new Demand(REQUESTS_MIN);
   private final Demand ofPeers = new Demand(CALLS_MIN);
-  private final Demand followed = new Demand(FOLLOWED_ENTRIES_MIN);
   private final LongSupplier clock;
   private int contended;
 
@@ -88,11 +85,6 @@ public final class Pace {
     return contended == 0 && all.urgency(clock.getAsLong()) == Urgency.PATIENT;
   }
 
-  /** Notes a log entry from another node's leader. */
-  public void noteFollowed() {
-    followed.note(Urgency.PATIENT, 1, clock.getAsLong());
-  }
-
   /** How far apart its wake-ups are to be; 0 if it wakes for each event. */
   public long tickNanos() {
     long now = clock.getAsLong();
@@ -101,7 +93,7 @@ public final class Pace {
     } else if (ofClients.urgency(now) != Urgency.PATIENT) {
       return ofPeers.urgency(now) == Urgency.PATIENT ? SHORT_TICK_NANOS : 0;
     }
-    return followed.urgency(now) == Urgency.PATIENT ? SHORT_TICK_NANOS : TICK_NANOS;
+    return TICK_NANOS;
   }
 
   private static final class Demand {

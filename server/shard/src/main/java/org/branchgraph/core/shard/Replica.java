@@ -417,9 +417,6 @@ public final class Replica implements StateMachine {
   @Override
   public void apply(long index, ByteString bytes) {
     ShardLeader leading = leader;
-    if (leading == null) {
-      lane.pace().noteFollowed();
-    }
     Entry entry =
         leading == null ? Protos.parseShared(Entry.parser(), bytes) : leading.proposer.oldest();
     if (Journal.isAhead(entry)) {
