@@ -25,7 +25,16 @@ public interface Background {
 
   /** As {@link #start}, for work that nobody waits for. */
   default void run(Lane lane, Task task) {
-    start(lane, task);
+    run(lane, task, () -> {});
+  }
+
+  /**
+   * As {@link #start}, without waking the lane.
+   *
+   * @param ended may run on any thread
+   */
+  default void run(Lane lane, Task task, Runnable ended) {
+    start(lane, task).onDone(unused -> ended.run());
   }
 
   default Promise<Done> start(Lane lane, Task task) {

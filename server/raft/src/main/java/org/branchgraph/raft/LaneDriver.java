@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.branchgraph.core.runtime.Lane;
+import org.jspecify.annotations.Nullable;
 import org.branchgraph.raft.format.Envelope;
 
 /**
@@ -43,12 +44,13 @@ final class LaneDriver {
   private final Set<GroupMember> awake = new LinkedHashSet<>();
   private final Set<GroupMember> unsynced = new LinkedHashSet<>();
   private final Runnable turn;
+  private final Runnable turnAfterSync = this::turnSoon;
   private final Runnable heartbeat;
   private final Runnable tickBetween;
   private boolean tickBetweenDue;
   private boolean turnDue;
   private boolean heartbeatDue;
-  private boolean syncing;
+  private @Nullable LogSync syncing;
   private boolean storePollDue;
   private long heartbeats;
   private long heartbeatNanos;
@@ -140,6 +142,10 @@ final class LaneDriver {
   }
 
   private void turn() {
+    if (syncing != null && syncing.hasEnded()) {
+      syncing.finish();
+      syncing = null;
+    }
     List<GroupMember> due = awake.isEmpty() ? List.of() : new ArrayList<>(awake);
     awake.clear();
     boolean storeKeepsUp = !host.store().isBehind();
@@ -188,30 +194,13 @@ final class LaneDriver {
   }
 
   private void sync() {
-    if (syncing || unsynced.isEmpty()) {
-      return;
+    if (syncing == null && !unsynced.isEmpty()) {
+      syncing = new LogSync(List.copyOf(unsynced), lane, host, turnAfterSync);
+      unsynced.clear();
     }
-    List<GroupMember> batch = List.copyOf(unsynced);
-    unsynced.clear();
-    long last = beginSync(batch);
-    syncing = true;
-    Runnable synced =
-        () -> {
-          syncing = false;
-          batch.forEach(GroupMember::endSync);
-          turnSoon();
-        };
-    host.syncs()
-        .start(lane, () -> host.wal().sync(last))
-        .onDone(done -> host.alarm().guard(synced).run());
-  }
-
-  private static long beginSync(List<GroupMember> batch) {
-    long last = 0;
-    for (GroupMember member : batch) {
-      last = Math.max(last, member.beginSync());
+    if (syncing != null) {
+      syncing.awaitIfNeeded(!unsynced.isEmpty());
     }
-    return last;
   }
 
   private void heartbeat() {

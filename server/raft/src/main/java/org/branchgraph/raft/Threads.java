@@ -33,7 +33,7 @@ record Threads(ExecutorService executor, Alarm alarm) implements Background {
         () -> {
           try {
             T value = work.call();
-            lane.executePromptly(() -> result.complete(value));
+            lane.execute(() -> result.complete(value));
           } catch (Failure failure) {
             lane.execute(() -> result.fail(failure));
           }
@@ -44,10 +44,11 @@ record Threads(ExecutorService executor, Alarm alarm) implements Background {
 
   /** Spares the lane a wake-up. */
   @Override
-  public void run(Lane lane, Task task) {
+  public void run(Lane lane, Task task, Runnable ended) {
     execute(
         () -> {
           task.run();
+          ended.run();
           return Done.DONE;
         });
   }

@@ -19,7 +19,7 @@ import org.branchgraph.core.runtime.Promise;
 /** A lane on a thread of its own. */
 final class TestLane implements Lane, AutoCloseable {
   private final FailingJobs failingJobs = new FailingJobs();
-  private final Pace pace = new Pace(System::nanoTime);
+  private final Pace pace = new Pace(System::nanoTime, System::nanoTime);
   private final ScheduledThreadPoolExecutor thread =
       new ScheduledThreadPoolExecutor(1, new ThreadPoolExecutor.DiscardPolicy());
   private final List<Runnable> preludes = new CopyOnWriteArrayList<>();

@@ -52,7 +52,7 @@ final class ThreadLane implements Lane {
   private final List<Runnable> preludes = new ArrayList<>();
   private final Timers timers = new Timers();
   private final FailingJobs failingJobs = new FailingJobs();
-  private final Pace pace = new Pace(System::nanoTime);
+  private final Pace pace = new Pace(System::nanoTime, this::idleNanos);
   private final Rest rest = new Rest();
   private final RandomGenerator random;
   private final Executor workers;

@@ -93,6 +93,12 @@ public final class RaftLeader implements Role {
     return Math.min(commit, own.match);
   }
 
+  /** Whether its disk lacks an entry that is committed, or that needs only its disk to be. */
+  public boolean isHeldUpByOwnDisk() {
+    return commit > own.match
+        || quorumReached(each -> each.equals(own) ? log.lastIndex() : each.match) > commit;
+  }
+
   /** Appends an entry, to be sent at the next {@link Raft#flush}, and returns its index. */
   public long append(LogEntry.Builder entry) {
     log.append(entry.setTerm(term).build());

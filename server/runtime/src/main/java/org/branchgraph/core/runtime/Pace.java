@@ -11,12 +11,19 @@ import java.util.function.LongSupplier;
  * whose next request waits for its last, and only the client knows whether it is one. It says so
  * with each batch, and a lane gathers while most of its requests are patient. So one program in a
  * tight loop gets its answers at once on a quiet lane, and cannot raise the cost of a busy one.
+ *
+ * <p>The beat is short while the lane has time to spare, and twice as long while it is filling up.
  */
 public final class Pace {
   /** A commit waits half of it on average. journal/design/short-waits.md has what it costs. */
   public static final long BEAT_MILLIS = 4;
 
-  private static final long TICK_NANOS = BEAT_MILLIS * 1_000_000;
+  public static final long BEAT_MILLIS_MAX = 2 * BEAT_MILLIS;
+
+  /** The shares of its time in which a lane has work. The long beat saves less than their gap. */
+  private static final double FILLING = 0.7;
+
+  private static final double EASED = 0.45;
 
   /** For a lane that other lanes wait for: they should have its answer by their own next tick. */
   private static final long SHORT_TICK_NANOS = 1_000_000;
@@ -47,16 +54,45 @@ public final class Pace {
   private final Demand ofClients = new Demand(REQUESTS_MIN);
   private final Demand ofPeers = new Demand(CALLS_MIN);
   private final LongSupplier clock;
+  private final LongSupplier idle;
   private int contended;
+  private long sampledNanos;
+  private long sampledIdleNanos;
+  private double busyShare;
+  private boolean filling;
 
-  public Pace(LongSupplier nanos) {
+  /**
+   * @param idleNanos how long the lane has waited for work, in all
+   */
+  public Pace(LongSupplier nanos, LongSupplier idleNanos) {
     clock = nanos;
+    idle = idleNanos;
+    sampledNanos = Long.MIN_VALUE / 2;
   }
 
   public void noteClient(Urgency urgency, int requests) {
     long now = clock.getAsLong();
     ofClients.note(urgency, requests, now);
     all.note(urgency, requests, now);
+    if (now - sampledNanos >= WINDOW_NANOS) {
+      sampleLoad(now);
+    }
+  }
+
+  /** One window counts half, so that a single pause does not change the beat. */
+  private void sampleLoad(long now) {
+    long idleNanos = idle.getAsLong();
+    long elapsed = now - sampledNanos;
+    double share = 1 - (double) (idleNanos - sampledIdleNanos) / elapsed;
+    busyShare = elapsed > 2 * WINDOW_NANOS ? 0 : (busyShare + share) / 2;
+    filling = busyShare > (filling ? EASED : FILLING);
+    sampledNanos = now;
+    sampledIdleNanos = idleNanos;
+  }
+
+  /** How far apart its log entries are while it {@linkplain #gathers gathers}. */
+  public long beatMillis() {
+    return filling ? BEAT_MILLIS_MAX : BEAT_MILLIS;
   }
 
   public void notePeer(Urgency urgency) {
@@ -93,7 +129,7 @@ public final class Pace {
     } else if (ofClients.urgency(now) != Urgency.PATIENT) {
       return ofPeers.urgency(now) == Urgency.PATIENT ? SHORT_TICK_NANOS : 0;
     }
-    return TICK_NANOS;
+    return beatMillis() * 1_000_000;
   }
 
   private static final class Demand {

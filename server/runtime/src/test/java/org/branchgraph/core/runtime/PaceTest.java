@@ -6,7 +6,9 @@ import org.junit.jupiter.api.Test;
 
 class PaceTest {
   private long nanos;
-  private final Pace pace = new Pace(() -> nanos);
+  private long idleNanos;
+  private double busyShare;
+  private final Pace pace = new Pace(() -> nanos, () -> idleNanos);
 
   @Test
   void aFewHurriedCallersDoNotStopABusyLaneFromGathering() {
@@ -43,10 +45,24 @@ class PaceTest {
     }
   }
 
+  @Test
+  void theBeatIsLongOnlyFromWhenALaneFillsUntilItHasClearlyEased() {
+    double[] shares = {0.6, 0.9, 0.6, 0.3, 0.6};
+    long[] beats = {4, 8, 8, 4, 4};
+    for (int i = 0; i < shares.length; i++) {
+      busyShare = shares[i];
+      serve(10, 0);
+      serve(10, 0);
+      assertThat(pace.beatMillis()).isEqualTo(beats[i]);
+      assertThat(pace.tickNanos()).isEqualTo(beats[i] * 1_000_000);
+    }
+  }
+
   /** So many requests each millisecond, for a quarter of a second. */
   private void serve(int patient, int hurried) {
     for (int millis = 0; millis < 250; millis++) {
       nanos += 1_000_000;
+      idleNanos += (long) (1_000_000 * (1 - busyShare));
       pace.noteClient(Pace.Urgency.PATIENT, patient);
       if (hurried > 0) {
         pace.noteClient(Pace.Urgency.HURRIED, hurried);

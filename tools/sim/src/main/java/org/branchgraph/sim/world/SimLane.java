@@ -31,7 +31,7 @@ final class SimLane implements Lane {
   private final World world;
   private final String name;
   private final FailingJobs failingJobs = new FailingJobs();
-  private final Pace pace = new Pace(this::nanos);
+  private final Pace pace = new Pace(this::nanos, this::idleNanos);
   private final RandomSource random;
   private final RandomSource timing;
   private final Queue<Runnable> tasks = new ArrayDeque<>();

@@ -13,7 +13,6 @@ import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
-import org.branchgraph.core.runtime.Pace;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.Command;
@@ -445,7 +444,7 @@ public final class Proposer {
       lane.execute(this::flush);
     } else if (!flushDue) {
       flushDue = true;
-      lane.onMultipleOf(Pace.BEAT_MILLIS, () -> lane.atEndOfTurn(this::flushOnBeat));
+      lane.onMultipleOf(lane.pace().beatMillis(), () -> lane.atEndOfTurn(this::flushOnBeat));
     }
   }
 
