@@ -62,6 +62,7 @@ final class ThreadLane implements Lane {
   private int unfinishedTurns;
   private boolean waiting;
   private long waitingSince;
+  private long waitNanos;
   private long wokeNanos;
   private long idleNanos;
 
@@ -235,7 +236,7 @@ final class ThreadLane implements Lane {
       long tick = (Math.floorDiv(wokeNanos, period) + 1) * period;
       if (tick > now) {
         rest.sleep(tick - now);
-        idleNanos += nanos() - now;
+        noteIdle(nanos() - now, tick - now);
       }
     }
   }
@@ -243,7 +244,7 @@ final class ThreadLane implements Lane {
   private void serveSockets() {
     waiting = ready.isEmpty();
     waitingSince = nanos();
-    long waitNanos = running ? timers.nanosToNext(waitingSince) : Long.MAX_VALUE;
+    waitNanos = running ? timers.nanosToNext(waitingSince) : Long.MAX_VALUE;
     // To Netty, a wait of zero is one without end.
     sockets.run(waitNanos > 0 ? waitNanos : -1);
     endWait();
@@ -254,8 +255,13 @@ final class ThreadLane implements Lane {
     if (waiting) {
       waiting = false;
       wokeNanos = nanos();
-      idleNanos += wokeNanos - waitingSince;
+      noteIdle(wokeNanos - waitingSince, waitNanos);
     }
+  }
+
+  /** A lane that oversleeps was kept from its work, as by a host that withholds its core. */
+  private void noteIdle(long sleptNanos, long plannedNanos) {
+    idleNanos += sleptNanos - Math.max(0, sleptNanos - Timers.TICK_NANOS - Math.max(0, plannedNanos));
   }
 
   /** Returns whether it ran them all in time. */
