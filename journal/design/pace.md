@@ -1,6 +1,6 @@
 # When a lane gathers its work
 
-This replaces the trial of [batching.md](batching.md).
+This replaces the trial of [batching.md](batching.md). The beat and the ticks have [changed since](short-waits.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # A packed leader's replies, and what else its lane pays for
 
+> Reads are no longer held: see [short-waits.md](short-waits.md).
+
 ## The problem
 
 `packed.json` with 36 forks and 2,800 commits a second cost 277 µs a commit on four cores of a busy virtual machine. A skeleton that does only the necessary work cost 80 there, some minutes later.

@@ -1,7 +1,6 @@
 # Shorter waits on a lane that gathers
 
-**This design is not in the product.** It costs 10 to 15% more on the night's lanes and 38% on three nodes at 5,000 commits a second, while the [whole test](../measurements/whole-test-tenth.md) misses its limit of cost and fails first by full lanes.
-It has also had no independent test and no campaign. Its code is in the history, from b72843d0 to a6a393e8.
+This design was first left out for its cost. It is in the product with [two changes](#what-was-added).
 
 This changes the beat and the ticks of [pace.md](pace.md), and removes the holding of reads in [reply-bursts.md](reply-bursts.md).
 
@@ -88,3 +87,8 @@ None was kept.
 - I expected waking to be nearly free. It costs most where every lane both leads and follows and batches are small: `packed.json` at 5,000 commits a second is 38% dearer. At ten times the rate it is 5%.
 - A finished sync by itself gains almost nothing, since the acknowledgement still waits. But with the long tick it is needed: without it the heavy load is slower than before.
 - Not measured: real distance between nodes, the highest rate, and a lane that only reads. There a request now waits up to 4 ms for a tick, not 2, as does the answer to a miss when no commit wakes the lane.
+
+## What was added
+
+- **A leader's own sync wakes nobody** (`LogSync`). It nearly always ends before a follower's acknowledgement comes, so the turn that reads the acknowledgement notices it. It wakes the lane only if it is the last thing that a commit lacks, or if another sync is due.
+- **A lane that is filling doubles its beat**, from 70% of its time until it is below 45%. Time that a lane oversleeps counts as work, so a host that withholds its core lengthens the beat too.

@@ -701,3 +701,4 @@ The verdicts are those of a model that wrote none of these changes. That on `Rou
 | The campaign's clients | Once its operator has declared a node lost, they take a quarantine for `Unavailable` | Too wide. From the first declaration on, the operator accepts every quarantine, so a false one after a later power cut would pass |
 
 The reader made one change of its own: `UnlistedSplitTest` asks a fixed node for its split, since a new case keeps another node from the catalog.
+| `BatchingTest`, the test of a patient read | Reads are [no longer held](../design/short-waits.md). In the same scene it now demands that one takes at most 1 ms more than a waiting client's, also while the disks are stuck |
