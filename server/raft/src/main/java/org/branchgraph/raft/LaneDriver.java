@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.branchgraph.core.runtime.Lane;
-import org.jspecify.annotations.Nullable;
 import org.branchgraph.raft.format.Envelope;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the members of one lane. Whatever they do in one turn of the lane shares one packet to each

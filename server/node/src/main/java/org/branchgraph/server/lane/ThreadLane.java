@@ -261,7 +261,8 @@ final class ThreadLane implements Lane {
 
   /** A lane that oversleeps was kept from its work, as by a host that withholds its core. */
   private void noteIdle(long sleptNanos, long plannedNanos) {
-    idleNanos += sleptNanos - Math.max(0, sleptNanos - Timers.TICK_NANOS - Math.max(0, plannedNanos));
+    idleNanos +=
+        sleptNanos - Math.max(0, sleptNanos - Timers.TICK_NANOS - Math.max(0, plannedNanos));
   }
 
   /** Returns whether it ran them all in time. */
