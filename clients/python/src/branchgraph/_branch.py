@@ -259,6 +259,16 @@ class Branch:
         forks = _changes.make(self._nodes, "Branches/Fork", request, pb.BranchList)
         return [self._database._branch(info) for info in forks.branches]
 
+    def prepare(self, *, incoming: bool = False, outgoing: bool = False) -> list[str]:
+        """Waits until what the newest forks inherit is in memory, also for such traversals.
+
+        Returns the reasons for which some of it is not. Forks then read that from the shards.
+        """
+        request = pb.PrepareRequest(name=self._ref, incoming=incoming, outgoing=outgoing)
+        while (state := self._nodes.call("Branches/Prepare", request, pb.PrepareState)).under_way:
+            pass
+        return list(state.problems)
+
     def set_ttl(self, ttl: float | timedelta | None) -> None:
         """Has the branch deleted this many seconds from now, or never."""
         request = pb.AlterBranchRequest(name=self._ref, ttl_millis=_values.ttl_millis(ttl))

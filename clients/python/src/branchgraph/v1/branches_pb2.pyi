@@ -156,6 +156,26 @@ class ListBranchesRequest(_message.Message):
     cursor: str
     def __init__(self, cursor: _Optional[str] = ...) -> None: ...
 
+class PrepareRequest(_message.Message):
+    __slots__ = ["incoming", "name", "outgoing"]
+    INCOMING_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    OUTGOING_FIELD_NUMBER: _ClassVar[int]
+    incoming: bool
+    name: str
+    outgoing: bool
+    def __init__(self, name: _Optional[str] = ..., incoming: bool = ..., outgoing: bool = ...) -> None: ...
+
+class PrepareState(_message.Message):
+    __slots__ = ["parts", "problems", "under_way"]
+    PARTS_FIELD_NUMBER: _ClassVar[int]
+    PROBLEMS_FIELD_NUMBER: _ClassVar[int]
+    UNDER_WAY_FIELD_NUMBER: _ClassVar[int]
+    parts: int
+    problems: _containers.RepeatedScalarFieldContainer[str]
+    under_way: bool
+    def __init__(self, under_way: bool = ..., parts: _Optional[int] = ..., problems: _Optional[_Iterable[str]] = ...) -> None: ...
+
 class Tag(_message.Message):
     __slots__ = ["branch", "name", "request_id", "stamp", "ticket"]
     BRANCH_FIELD_NUMBER: _ClassVar[int]

@@ -1,5 +1,7 @@
 package org.branchgraph.client;
 
+import org.branchgraph.api.PrepareRequest;
+import org.branchgraph.api.PrepareState;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -218,6 +220,22 @@ public final class Branch {
     return database.call(BranchesGrpc.getForkMethod(), request.build()).getBranchesList().stream()
         .map(database::branch)
         .toList();
+  }
+
+  /**
+   * Waits until what this branch's newest forks inherit is in the cluster's memory. Call it between
+   * making many forks and starting a heavy load on them.
+   *
+   * @param incoming also for traversals of incoming links
+   * @param outgoing and for those of outgoing ones
+   */
+  public PrepareState prepare(boolean incoming, boolean outgoing) {
+    var request = PrepareRequest.newBuilder().setName(ref()).setIncoming(incoming).setOutgoing(outgoing);
+    PrepareState state;
+    do {
+      state = database.call(BranchesGrpc.getPrepareMethod(), request.build());
+    } while (state.getUnderWay());
+    return state;
   }
 
   /** For an admin: keeps this branch's past for longer. Zero returns to the cluster's retention. */

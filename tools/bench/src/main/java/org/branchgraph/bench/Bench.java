@@ -1,5 +1,6 @@
 package org.branchgraph.bench;
 
+import org.branchgraph.api.PrepareState;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Comparator;
@@ -225,7 +226,10 @@ public final class Bench {
             progress.accept(
                 String.format(Locale.ROOT, "Forking %,d branches", workload.branches().count()));
           }
-          return Scenarios.fork(database, clients, team, workload.branches(), trunk, base, prefix);
+          Scenarios made =
+              Scenarios.fork(database, clients, team, workload.branches(), trunk, base, prefix);
+          prepareImages();
+          return made;
         };
     LocalCluster local = venue.local() != null ? venue.local() : venue.disturbed();
     var metrics = new NodeMetrics(database);
@@ -252,6 +256,21 @@ public final class Bench {
       checkCacheShare(metrics, outcome.scenarios().forks().stream().map(Scenario::branch).toList());
       return outcome.scenarios();
     }
+  }
+
+  /** As the manual tells an operator to do between the forking and the night. */
+  private void prepareImages() {
+    if (team.isFirst() && workload.branches().count() > 0) {
+      long start = System.nanoTime();
+      boolean walks = workload.weakRead().upstreamShare() > 0;
+      PrepareState state = Patience.get(() -> main.prepare(walks, false));
+      state.getProblemsList().forEach(problem -> progress.accept("Could not build " + problem));
+      result.put("prepare_seconds", Tasks.secondsSince(start));
+      progress.accept(
+          String.format(
+              Locale.ROOT, "Prepared %d parts of images in %.1f s", state.getParts(), Tasks.secondsSince(start)));
+    }
+    team.meet("prepared");
   }
 
   private void countEdits(Scenarios scenarios) {

@@ -1,5 +1,6 @@
 package org.branchgraph.cli;
 
+import org.branchgraph.api.PrepareState;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
 import java.time.Duration;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Parameters;
       BranchCommand.ListAll.class,
       BranchCommand.Usage.class,
       BranchCommand.Fork.class,
+      BranchCommand.Prepare.class,
       BranchCommand.Delete.class,
       BranchCommand.Undelete.class,
       BranchCommand.Purge.class,
@@ -156,6 +158,31 @@ final class BranchCommand {
       String what = names.size() == 1 ? names.getFirst() : names.size() + " branches";
       output.result(
           new Forked(names, from, stamp), "Forked %s from %s at %s.".formatted(what, from, stamp));
+    }
+  }
+
+  @Command(name = "prepare", description = "Wait until what a branch's forks inherit is in memory.")
+  static final class Prepare extends ClientCommand {
+    @Parameters(paramLabel = "NAME", arity = "0..1", description = "Their parent. Default: main.")
+    private String name = "main";
+
+    @Option(names = "--incoming", description = "Also for traversals of incoming links.")
+    private boolean incoming;
+
+    @Option(names = "--outgoing", description = "Also for traversals of outgoing links.")
+    private boolean outgoing;
+
+    @Override
+    void run(Database db) {
+      PrepareState state = db.branch(name).prepare(incoming, outgoing);
+      if (state.getProblemsCount() > 0) {
+        throw new Failure("could not build " + String.join("; nor ", state.getProblemsList()));
+      }
+      output.result(
+          Map.of("prepared", name, "parts", state.getParts()),
+          state.getParts() == 0
+              ? name + " gets no image: it is small, has no forks, or is a mirror."
+              : "The forks of %s are ready. Parts of images: %s.".formatted(name, state.getParts()));
     }
   }
 

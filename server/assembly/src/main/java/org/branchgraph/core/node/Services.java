@@ -1,5 +1,6 @@
 package org.branchgraph.core.node;
 
+import org.branchgraph.core.image.Preparation;
 import org.branchgraph.core.access.TokenApi;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.branch.BranchApi;
@@ -65,6 +66,7 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
             api,
             (branch, stamp, deadline) ->
                 new ImportLog(logs, branch, deadline).otherCommitToTag(stamp));
+    new Preparation(rpc, catalog).register(api);
     new SettingsApi(catalog, clock, router).register(api);
     new IndexApi(catalog, clock).register(api, views);
     new Upgrades(catalog, clock, router, membership).register(api);
@@ -102,6 +104,7 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
 
   void registerOnControlLane() {
     Duties duties = membership.duties();
+    new Preparation(gateway.rpc(), gateway.catalog()).watchForks();
     new Janitor(gateway.catalog(), gateway.clock(), gateway.router()).register(duties);
     new Upgrades(gateway.catalog(), gateway.clock(), gateway.router(), membership).register(duties);
     membership

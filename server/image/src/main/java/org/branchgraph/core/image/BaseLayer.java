@@ -1,5 +1,11 @@
 package org.branchgraph.core.image;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.branchgraph.core.catalog.CatalogTable;
+import org.branchgraph.core.catalog.NodeRow;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 
 import java.util.List;
@@ -25,6 +31,15 @@ final class BaseLayer {
   /** Reads a page of what a layer has written between two stamps. */
   interface Changes {
     Page read(ScanSpec spec, Span span, Deadline deadline);
+  }
+
+  /** How much of the cluster a build may take. */
+  enum Effort {
+    /** As {@link #FEW_NODES}, and each scan rests for as long as it took. */
+    GENTLE,
+    FEW_NODES,
+    /** Every leader scans its shards at the same time. */
+    ALL_NODES
   }
 
   /** Each scan takes half of a core, so a build takes a few percent of the cluster. */
@@ -64,6 +79,31 @@ final class BaseLayer {
   <T> void inParallel(List<T> pieces, Consumer<T> scan) {
     int atOnce = Math.max(SCANS_MIN, (int) Placement.nodes(catalog()).count() / NODES_PER_SCAN);
     Parallel.forEach(lane, pieces, atOnce, scan);
+  }
+
+  /** Keeps each node at work on its own pieces, with half of its lanes. */
+  <T> void onAllNodes(List<T> pieces, Function<T, HashRange> hashes, Consumer<T> scan) {
+    CatalogView view = catalog();
+    long first = Keys.firstPosition(subject.getLayer());
+    Map<String, List<T>> byNode =
+        pieces.stream()
+            .collect(
+                Collectors.groupingBy(
+                    piece -> view.shardAt(first + hashes.apply(piece).from()).getMembers(0).getNode(),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    Parallel.forEach(
+        lane,
+        List.copyOf(byNode.entrySet()),
+        byNode.size(),
+        own -> {
+          int lanes =
+              view.get(CatalogTable.NODES, own.getKey()) instanceof NodeRow row
+                  ? row.getShardLanes()
+                  : 1;
+          int atOnce = Math.max(lanes / 2, Math.ceilDiv(SCANS_MIN, byNode.size()));
+          Parallel.forEach(lane, own.getValue(), atOnce, scan);
+        });
   }
 
   /** See {@link ImagedLayers#requireKept}. */

@@ -1,5 +1,6 @@
 package org.branchgraph.core.image;
 
+import java.util.List;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.protobuf.MessageLite;
@@ -40,6 +41,9 @@ final class Directory {
   private ImageLayout layout = ImageLayout.getDefaultInstance();
   private Deadline trusted;
   private boolean reporting;
+
+  /** Among {@link Placement#keepersOf}. A stand-in is asked for as long as it has an image. */
+  private int keeperRank;
 
   // Since the last report.
   private final Majority missedAt = new Majority();
@@ -239,12 +243,17 @@ final class Directory {
 
   <Q extends MessageLite, R extends MessageLite> Promise<R> askKeeper(
       Method<Q, R> method, Q request, Deadline deadline) {
-    String keeper = Placement.keeperOf(router.map(), subject).orElse(rpc.self());
-    return rpc.call(keeper, ImageCalls.SLOT, method, request, deadline);
+    List<String> keepers = Placement.keepersOf(router.map(), subject);
+    int asked = keeperRank;
+    String keeper = keepers.isEmpty() ? rpc.self() : keepers.get(asked % keepers.size());
+    Promise<R> reply = rpc.call(keeper, ImageCalls.SLOT, method, request, deadline);
+    reply.onDone(done -> keeperRank = done.failure() == null ? keeperRank : asked + 1);
+    return reply;
   }
 
   /** A new keeper has no image at first, and its predecessor's holders serve meanwhile. */
   private ImageLayout adopt(ImageLayout heard) {
+    keeperRank = heard.getHoldersCount() > 0 ? keeperRank : 0;
     trusted = lane.deadline(heard.getHoldersCount() > 0 ? TRUST_MILLIS : 0);
     if (heard.getHoldersCount() > 0 || layout.getHoldersList().stream().noneMatch(this::isUsable)) {
       layout = heard;

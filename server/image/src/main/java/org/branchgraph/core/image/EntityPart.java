@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * keys. Any thread may read it.
  */
 public final class EntityPart extends HeldPart {
+  private static final int ROWS_PER_LIST = 32_768;
+
   private List<RowChunk> chunks = List.of();
 
   /** The number after each chunk's last row. */
@@ -98,6 +100,25 @@ public final class EntityPart extends HeldPart {
       page.addAll(wanted);
     }
     return page.build(known.equals(span) ? ByteString.EMPTY : known.getTo());
+  }
+
+  /** See {@link ListPart}. */
+  Extract list(int fromRow) {
+    EntityRoster roster = new EntityRoster();
+    int end = Math.min(size(), fromRow + ROWS_PER_LIST);
+    Cursor entities = cursor();
+    if (fromRow == 0) {
+      LongStream.of(omitted).forEach(roster::forget);
+    } else {
+      entities.moveTo(fromRow - 1);
+    }
+    while (entities.number() + 1 < end && entities.next()) {
+      roster.add(entities.records());
+    }
+    return Extract.newBuilder()
+        .setNext(end == size() ? 0 : end)
+        .setRoster(roster.withoutShortSeries().toMessage())
+        .build();
   }
 
   private Cursor cursorBefore(long hash) {

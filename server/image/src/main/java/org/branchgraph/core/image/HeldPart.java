@@ -113,13 +113,18 @@ abstract class HeldPart {
     lastWindow = Math.max(lastWindow, changed.getWindow());
   }
 
+  /** The earliest counts, in whatever order they come, and from whichever keeper. */
   synchronized void mark(int hash, int window) {
-    marks.putIfAbsent(hash, window);
+    marks.mergeInt(hash, window, Math::min);
   }
 
   /** The first window in which it is wrong about the entities with this hash. */
   synchronized int wrongFrom(long hash) {
     return marks.getOrDefault((int) hash, NEVER);
+  }
+
+  boolean isSealed() {
+    return sealed;
   }
 
   long hashesEnd() {

@@ -1,12 +1,13 @@
 package org.branchgraph.core.image;
 
+import org.branchgraph.core.runtime.Invariants;
+import java.util.LinkedHashMap;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,16 +31,23 @@ import org.branchgraph.core.shard.Replicas;
 
 /** The parts that one node holds. One lane takes the keepers' calls, and any may read the parts. */
 final class Holder {
-  /** Long enough for a dead keeper's successor to build its own image. */
+  /** Long enough for a dead keeper's successor to take the image over. */
   private static final long LEASE_MILLIS = 45_000;
+
+  /** A keeper renews a lease every second. After so long a silence, a successor is called. */
+  private static final long SILENCE_MILLIS = 4000;
+
+  private record Lease(ReservePart terms, Deadline end) {}
 
   /** One lane's replicas. */
   private record Hosted(Lane lane, Replicas replicas) {}
 
   private final ImageMemory memory;
   private final List<Hosted> hosted = new ArrayList<>();
+
+  /** A part has one name for each keeper that has taken its image over. */
   private final Map<PartName, HeldPart> parts = new ConcurrentHashMap<>();
-  private final Map<PartName, Deadline> leases = new HashMap<>();
+  private final Map<PartName, Lease> leases = new LinkedHashMap<>();
 
   Holder(ImageMemory memory) {
     this.memory = memory;
@@ -56,7 +64,10 @@ final class Holder {
     rpc.serve(ImageCalls.SCAN, (slot, request) -> scan(request, lane, heap));
     serve(rpc, ImageCalls.PROBE, name -> part(name).requireServes(0));
     if (rpc.otherLaneFor(ImageCalls.SLOT) == 0) {
-      serve(rpc, ImageCalls.RESERVE, request -> reserve(request, lane, catalog));
+      serve(rpc, ImageCalls.RESERVE, request -> reserve(request, rpc, catalog));
+      serve(rpc, ImageCalls.ADOPT, request -> adopt(request, rpc, catalog));
+      rpc.serveSteps(ImageCalls.FIND, (slot, subject) -> Promise.of(find(subject)));
+      rpc.serve(ImageCalls.LIST, (slot, request) -> list(request, lane));
       serve(rpc, ImageCalls.RENEW, name -> renew(name, lane, catalog));
       serve(rpc, ImageCalls.PUT, put -> part(put.getName()).put(put));
       serve(rpc, ImageCalls.MARK, changed -> part(changed.getName()).mark(changed));
@@ -106,8 +117,32 @@ final class Holder {
     return lane.offload(() -> part.take(request)).await();
   }
 
-  private void reserve(ReservePart request, Lane lane, Catalog catalog) {
-    memory.setLeadsForks(leadsForks(lane, catalog.view()));
+  private Extract list(ListPart request, Lane lane) {
+    EntityPart part = readable(request.getName(), 0, EntityPart.class);
+    return lane.offload(() -> part.list(request.getFromRow())).await();
+  }
+
+  private HeldParts find(ImageSubject subject) {
+    return HeldParts.newBuilder()
+        .addAllParts(
+            leases.values().stream()
+                .map(Lease::terms)
+                .filter(each -> each.getSubject().equals(subject) && part(each.getName()).isSealed())
+                .toList())
+        .build();
+  }
+
+  private void adopt(AdoptPart request, Rpc rpc, Catalog catalog) {
+    HeldPart part = readable(request.getName(), 0, HeldPart.class);
+    ReservePart.Builder terms =
+        Invariants.present(leases.get(request.getName()), "a part's lease").terms().toBuilder();
+    terms.getNameBuilder().setImage(request.getNewImage());
+    parts.putIfAbsent(terms.getName(), part);
+    lease(terms.build(), rpc, catalog);
+  }
+
+  private void reserve(ReservePart request, Rpc rpc, Catalog catalog) {
+    memory.setLeadsForks(leadsForks(rpc.lane(), catalog.view()));
     PartName name = request.getName();
     if (!parts.containsKey(name)) {
       HeldPart part = emptyPart(request);
@@ -115,9 +150,15 @@ final class Holder {
         throw UNAVAILABLE.because("this node has no room for a part of the image");
       }
       parts.put(name, part);
-      lane.schedule(LEASE_MILLIS, () -> expire(name));
     }
-    leases.put(name, lane.deadline(LEASE_MILLIS));
+    lease(request, rpc, catalog);
+  }
+
+  private void lease(ReservePart terms, Rpc rpc, Catalog catalog) {
+    Lane lane = rpc.lane();
+    if (leases.put(terms.getName(), new Lease(terms, lane.deadline(LEASE_MILLIS))) == null) {
+      lane.start(() -> watchLease(terms.getName(), rpc, catalog));
+    }
   }
 
   private HeldPart emptyPart(ReservePart request) {
@@ -132,10 +173,11 @@ final class Holder {
   /** A node that has come to lead forks needs the memory for their cache, and gives the part up. */
   private void renew(PartName name, Lane lane, Catalog catalog) {
     memory.setLeadsForks(leadsForks(lane, catalog.view()));
-    if (memory.isOverdrawn()) {
-      release(name);
+    if (memory.isOverdrawn() && parts.get(name) instanceof HeldPart part) {
+      leases.keySet().stream().filter(each -> part.equals(parts.get(each))).toList().forEach(this::release);
     }
-    if (leases.replace(name, lane.deadline(LEASE_MILLIS)) == null) {
+    Deadline end = lane.deadline(LEASE_MILLIS);
+    if (leases.computeIfPresent(name, (unused, old) -> new Lease(old.terms(), end)) == null) {
       throw NOT_FOUND.because("this node has given up that part of the image");
     }
   }
@@ -153,17 +195,25 @@ final class Holder {
     return Promise.awaitAll(byLane).contains(true);
   }
 
-  private void expire(PartName name) {
-    if (leases.get(name) instanceof Deadline lease && !lease.passed()) {
-      lease.lane().schedule(lease.millisLeft(), () -> expire(name));
-    } else {
-      release(name);
+  private void watchLease(PartName name, Rpc rpc, Catalog catalog) {
+    while (leases.get(name) instanceof Lease lease && !lease.end().passed()) {
+      long silentMillis = LEASE_MILLIS - lease.end().millisLeft();
+      boolean isOrphan = silentMillis >= SILENCE_MILLIS;
+      if (isOrphan && part(name).isSealed() && Placement.hasSuccession(catalog.view())) {
+        ImageDemand.Builder call = ImageDemand.newBuilder().setSubject(lease.terms().getSubject());
+        if (ImagedLayers.isCurrent(catalog.view(), call.getSubject())) {
+          rpc.lane()
+              .start(() -> new Holders(rpc).askKeepers(catalog.view(), call.setOrphaned(true).build()));
+        }
+      }
+      rpc.lane().sleep(isOrphan ? SILENCE_MILLIS : SILENCE_MILLIS - silentMillis);
     }
+    release(name);
   }
 
   private void release(PartName name) {
     leases.remove(name);
-    if (parts.remove(name) instanceof HeldPart part) {
+    if (parts.remove(name) instanceof HeldPart part && !parts.containsValue(part)) {
       part.release();
     }
   }

@@ -1,5 +1,7 @@
 package org.branchgraph.core.image;
 
+import org.jspecify.annotations.Nullable;
+import org.branchgraph.core.catalog.CatalogView;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import org.branchgraph.core.net.Method;
@@ -13,6 +15,9 @@ record Holders(Rpc rpc) {
   private static final long TRY_MILLIS = 1500;
   private static final long PATIENCE_MILLIS = 4000;
 
+  /** When all nodes scan at once, a holder first has to shake hands with each. */
+  private static final long PUT_PATIENCE_MILLIS = 12_000;
+
   /** False if the holder stays silent, or has lost or given up its part. */
   <Q extends MessageLite> boolean tell(String holder, Method<Q, Empty> method, Q request) {
     return ask(holder, method, request).settle() == null;
@@ -21,7 +26,7 @@ record Holders(Rpc rpc) {
   /** Tries again for a while, and returns the last try once it has ended. */
   <Q extends MessageLite, R extends MessageLite> Promise<R> ask(
       String holder, Method<Q, R> method, Q request) {
-    Deadline deadline = rpc.lane().deadline(PATIENCE_MILLIS);
+    Deadline deadline = rpc.lane().deadline(method.equals(ImageCalls.PUT) ? PUT_PATIENCE_MILLIS : PATIENCE_MILLIS);
     for (int tries = 0; ; tries++) {
       Promise<R> reply = send(holder, method, request);
       Failure failure = reply.settle();
@@ -30,6 +35,17 @@ record Holders(Rpc rpc) {
       }
       rpc.lane().sleep(deadline.pauseMillis(tries));
     }
+  }
+
+  /** The answer of the first of the subject's keepers that gives one, if any does. */
+  @Nullable ImageLayout askKeepers(CatalogView catalog, ImageDemand demand) {
+    for (String keeper : Placement.keepersOf(catalog, demand.getSubject())) {
+      Promise<ImageLayout> reply = ask(keeper, ImageCalls.DEMAND, demand);
+      if (reply.failure() == null) {
+        return reply.await();
+      }
+    }
+    return null;
   }
 
   <Q extends MessageLite, R extends MessageLite> Promise<R> send(

@@ -29,6 +29,12 @@ public final class ImageCalls {
 
   static final Method<ImageSubject, RosterMessage> ROSTER =
       new Method<>("image.roster", ImageSubject.parser(), RosterMessage.parser());
+  static final Method<ImageSubject, HeldParts> FIND =
+      new Method<>("image.find", ImageSubject.parser(), HeldParts.parser());
+  static final Method<AdoptPart, Empty> ADOPT =
+      new Method<>("image.adopt", AdoptPart.parser(), Empty.parser());
+  static final Method<ListPart, Extract> LIST =
+      new Method<>("image.list", ListPart.parser(), Extract.parser());
   static final Method<PartName, Empty> PROBE =
       new Method<>("image.probe", PartName.parser(), Empty.parser());
   static final Method<ReservePart, Empty> RESERVE =

@@ -1,10 +1,9 @@
 package org.branchgraph.core.image;
 
+import org.branchgraph.core.image.BaseLayer.Effort;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.collect.Range;
-import java.util.Optional;
-import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
@@ -14,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides when the image of one subject is built, repaired, widened, reordered, replaced and given
- * up. Misses pay for all of that, so a graph that nobody reads costs nothing.
+ * up. Misses pay for all of that, unless a {@link Preparation} asks for it.
  */
 final class Keeper {
   private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
@@ -30,6 +29,9 @@ final class Keeper {
 
   /** A window in which over one entity in so many differs is not worth having. */
   private static final int ENTITIES_PER_MARK = 4;
+
+  /** A night's forks get an image of their own if more has changed since the standing one. */
+  private static final int ENTITIES_PER_MARK_TO_PREPARE = 64;
 
   private static final int MARKS_MAX = 2 << 20;
   private static final int WINDOWS_MAX = 256;
@@ -55,6 +57,7 @@ final class Keeper {
   private static final long REVIEW_SECONDS = 60;
 
   private static final long WATCH_MILLIS = 5000;
+  private static final long TEND_MILLIS = 1000;
 
   /** The pause between widenings grows by this much, so that the windows last for an hour. */
   private static final long PAUSE_MILLIS_PER_WINDOW = 120;
@@ -99,6 +102,13 @@ final class Keeper {
   private Deadline review;
   private Deadline idle;
   private Deadline nextReordering;
+  private Deadline nextSearch;
+
+  /** Gateways have reported reads shortly before. */
+  private Deadline inUseUntil;
+
+  /** Of the last work, if it failed. */
+  private String problem = "";
 
   /** The layer fitted the gateways' caches, and is not sampled again before. */
   private Deadline tooSmallUntil;
@@ -112,6 +122,8 @@ final class Keeper {
     review = rested;
     idle = rested;
     nextReordering = rested;
+    nextSearch = rested;
+    inUseUntil = rested;
     tooSmallUntil = rested;
   }
 
@@ -122,11 +134,86 @@ final class Keeper {
   /** Never waits. */
   ImageLayout note(ImageDemand demand) {
     count(demand);
-    if (!working && rested.passed() && workFor(demand) instanceof Runnable work) {
+    if (!working && anyWorkFor(demand) instanceof Runnable work) {
       working = true;
       lane.start(work).onDone(done -> rest(done.failure()));
     }
-    return (image == null ? ImageLayout.newBuilder() : image.layout()).setBuilding(working).build();
+    return (image == null ? ImageLayout.newBuilder() : image.layout())
+        .setBuilding(working)
+        .setPreparing(demand.hasPrepare() && preparationFor(demand.getPrepare()) != null)
+        .setProblem(working || rested.passed() ? "" : problem)
+        .build();
+  }
+
+  private @Nullable Runnable anyWorkFor(ImageDemand demand) {
+    if (demand.getOrphaned()) {
+      return nextSearch.passed() && isMostlyLost() ? this::takeOver : null;
+    } else if (demand.hasPrepare()) {
+      return rested.passed() || problem.isEmpty() ? preparationFor(demand.getPrepare()) : null;
+    }
+    // Gateways try a stand-in after one late answer, which is no reason for a second image.
+    return rested.passed() && (image != null || isFirstKeeper()) ? workFor(demand) : null;
+  }
+
+  private boolean isFirstKeeper() {
+    return Placement.keepersOf(base.catalog(), base.subject).indexOf(holders.rpc().self()) == 0;
+  }
+
+  private boolean isMostlyLost() {
+    return image == null || 2 * image.missingParts() > image.parts();
+  }
+
+  /** The next step towards a whole image for these stamps; null if none is left, or possible. */
+  private @Nullable Runnable preparationFor(StampWindow stamps) {
+    KeptImage standing = image;
+    long first = stamps.getFrom();
+    Runnable anew = () -> build(first, Effort.ALL_NODES);
+    if (!isKept(first)) {
+      return null;
+    } else if (standing == null) {
+      return tooSmallUntil.passed() ? anew : null;
+    } else if (Directory.windowOf(standing.shape(), first) < 0) {
+      return canWiden(standing, first)
+          ? () -> widen(standing, first, ENTITIES_PER_MARK_TO_PREPARE)
+          : anew;
+    } else if (standing.missingParts() > 0) {
+      Effort effort = inUseUntil.passed() ? Effort.ALL_NODES : Effort.GENTLE;
+      return canRepair(standing) ? () -> repair(standing, effort) : () -> build(first, effort);
+    }
+    long last = stamps.getUntil();
+    return canWiden(standing, last) ? () -> widen(standing, last, ENTITIES_PER_MARK) : null;
+  }
+
+  /** The shards do not know which lists a depth-first part had. */
+  private boolean canRepair(KeptImage standing) {
+    return !standing.isDepthFirst()
+        && failures < REPAIRS_BEFORE_REBUILD
+        && isKept(standing.shape().getStamp());
+  }
+
+  private boolean canWiden(KeptImage standing, long target) {
+    return Directory.windowOf(standing.shape(), target) < 0
+        && reach.contains(target)
+        && standing.shape().getWindowsCount() < WINDOWS_MAX
+        && isKept(target)
+        && standing.keptStamp().isPresent();
+  }
+
+  /** Adopts what another keeper has left, or has tended while this one was cut off, if anything. */
+  private boolean takeOver() {
+    Orphan orphan = Orphan.find(base, holders, image == null ? 0 : image.shape().getImage());
+    nextSearch = lane.deadline(TEND_MILLIS);
+    if (orphan == null) {
+      return false;
+    }
+    KeptImage found = new KeptImage(base, holders, orphan.stamp(), orphan.cut(), memory.rosterBytes());
+    found.takeOver(orphan);
+    entities = orphan.cut().entities();
+    failures = 0;
+    adopt(found);
+    LOG.info("Took over {}, on {} of {} holders", found, found.parts() - found.missingParts(), found.parts());
+    found.gatherRoster();
+    return true;
   }
 
   RosterMessage roster() {
@@ -134,7 +221,11 @@ final class Keeper {
   }
 
   private void count(ImageDemand demand) {
-    idle = lane.deadline(IDLE_MILLIS);
+    // A stand-in's own offers must not keep its image in use.
+    idle = demand.getOrphaned() && image != null ? idle : lane.deadline(IDLE_MILLIS);
+    if (demand.getServed() + demand.getMissed() > 0) {
+      inUseUntil = lane.deadline(WATCH_MILLIS);
+    }
     // What an earlier keeper's image still serves is about to be missed.
     long lacking = demand.getMissed() + (image == null ? demand.getServed() : 0);
     served += demand.getServed();
@@ -156,12 +247,13 @@ final class Keeper {
   private @Nullable Runnable workFor(ImageDemand demand) {
     KeptImage standing = image;
     boolean awaited = demand.getAwaited();
+    Effort effort = awaited ? Effort.FEW_NODES : Effort.GENTLE;
     if (standing == null
         ? awaited || (isBuildEarned() && tooSmallUntil.passed())
         : rebuildAt != 0 || demand.getOutdated() == standing.shape().getImage()) {
       long stamp = awaited ? demand.getStamp() : standing == null ? firstStamp() : rebuildAt;
       if (isKept(stamp)) {
-        return () -> build(stamp, awaited);
+        return () -> build(stamp, effort);
       }
       rebuildAt = 0;
       missedAt.clear();
@@ -171,11 +263,8 @@ final class Keeper {
     } else if (standing.missingParts() > 0
         && (awaited
             || missedSinceWhole >= standing.missingShare() * entities / ENTITIES_PER_MISS)) {
-      // The shards do not know which lists a depth-first part had.
-      if (!standing.isDepthFirst()
-          && failures < REPAIRS_BEFORE_REBUILD
-          && isKept(standing.shape().getStamp())) {
-        return () -> repair(standing, awaited);
+      if (canRepair(standing)) {
+        return () -> repair(standing, effort);
       }
       rebuildAt = demand.getStamp();
     }
@@ -201,7 +290,7 @@ final class Keeper {
   /** The standing image serves meanwhile, and stays if this fails. Walks then earn another try. */
   private void reorder(KeptImage standing) {
     long beganNanos = lane.nanos();
-    Sample.Cut cut = standing.cut().depthFirst(entities, memory.capacity(false));
+    Sample.Cut cut = standing.cut().depthFirst(memory.capacity(false));
     KeptImage copy = new KeptImage(base, holders, standing.shape().getStamp(), cut, 0);
     try {
       if (!copy.place()) {
@@ -233,14 +322,10 @@ final class Keeper {
             : wanted.getUntil();
     boolean isDue =
         demand.getOutside() > 0
-            && Directory.windowOf(standing.shape(), target) < 0
-            && reach.contains(target)
-            && standing.shape().getWindowsCount() < WINDOWS_MAX
             && outside >= MISSES_TO_WIDEN_MIN
             && outside >= (long) MISSES_PER_SHARD_TO_WIDEN * base.shards().size()
-            && isKept(target)
-            && standing.keptStamp().isPresent();
-    return isDue ? () -> widen(standing, target) : null;
+            && canWiden(standing, target);
+    return isDue ? () -> widen(standing, target, ENTITIES_PER_MARK) : null;
   }
 
   /**
@@ -264,6 +349,7 @@ final class Keeper {
 
   private void rest(@Nullable Failure failure) {
     working = false;
+    problem = failure == null ? "" : String.valueOf(failure.getMessage());
     if (failure == null) {
       rested =
           lane.deadline(
@@ -279,7 +365,8 @@ final class Keeper {
   }
 
   /** The standing image serves meanwhile, if there is room for both. */
-  private void build(long stamp, boolean awaited) {
+  private void build(long stamp, Effort effort) {
+    boolean awaited = effort == Effort.FEW_NODES;
     long beganNanos = lane.nanos();
     Sample sample = base.sample(stamp);
     entities = sample.layerEntities();
@@ -287,10 +374,11 @@ final class Keeper {
       // Gateways read such a layer into their own caches, which are faster than any holder.
       tooSmallUntil = lane.deadline(1000 * REVIEW_SECONDS);
       missed = 0;
-    } else if (awaited || image != null || isBuildEarned()) {
+    } else if ((effort != Effort.GENTLE || image != null || isBuildEarned())
+        && !(isMostlyLost() && takeOver())) {
       KeptImage built = new KeptImage(base, holders, stamp, cut(sample), memory.rosterBytes());
       try {
-        placeAndFill(built, awaited);
+        placeAndFill(built, effort);
       } catch (Failure failure) {
         built.release();
         throw failure;
@@ -325,22 +413,25 @@ final class Keeper {
     return sample.cut((int) Math.max(partsMin, wanted));
   }
 
-  private void placeAndFill(KeptImage built, boolean awaited) {
+  private void placeAndFill(KeptImage built, Effort effort) {
     if (!built.place()) {
       discard();
       if (!built.place()) {
         throw UNAVAILABLE.because("fewer than " + built.parts() + " nodes have room for a part");
       }
     }
-    built.fill(!awaited);
+    built.fill(effort);
     if (built.missingParts() == built.parts()) {
       throw UNAVAILABLE.because("no part could be filled");
     }
   }
 
-  private void repair(KeptImage standing, boolean awaited) {
+  private void repair(KeptImage standing, Effort effort) {
+    if (isMostlyLost() && takeOver()) {
+      return;
+    }
     standing.place();
-    standing.fill(!awaited);
+    standing.fill(effort);
     requireWhole(standing);
     LOG.info("Replaced the lost parts of {}", standing);
   }
@@ -352,9 +443,9 @@ final class Keeper {
     failures = 0;
   }
 
-  private void widen(KeptImage standing, long target) {
+  private void widen(KeptImage standing, long target, int entitiesPerMark) {
     outside = 0;
-    if (!standing.widen(target, Math.min(MARKS_MAX, entities / ENTITIES_PER_MARK))) {
+    if (!standing.widen(target, Math.min(MARKS_MAX, entities / entitiesPerMark))) {
       boolean later = target > standing.shape().getStamp();
       reach = reach.intersection(later ? Range.lessThan(target) : Range.greaterThan(target));
     }
@@ -367,18 +458,57 @@ final class Keeper {
     rebuildAt = 0;
     beginPeriod();
     lane.start(() -> watch(built));
+    lane.start(() -> tend(built));
+  }
+
+  /**
+   * An image that many forks rely on is repaired without waiting for their misses. Not so one of
+   * links that is in use, since that takes a scan of the whole layer.
+   */
+  private void tend(KeptImage built) {
+    for (; built.equals(image); lane.sleep(TEND_MILLIS)) {
+      if (!working
+          && rested.passed()
+          && built.missingParts() > 0
+          && (base.subject.getKind() == ImageKind.ENTITIES || inUseUntil.passed())
+          && servesManyForks(built)) {
+        long stamp = built.keptStamp().orElse(0);
+        note(ImageDemand.newBuilder().setPrepare(StampWindow.newBuilder().setFrom(stamp).setUntil(stamp)).build());
+      }
+    }
+  }
+
+  private boolean servesManyForks(KeptImage built) {
+    return new ForkPoints(base.catalog()).hasManyWithin(base.subject.getLayer(), built.widest());
+  }
+
+  /** Keeps the image until a keeper that ranks higher has a whole one. */
+  private void handOver(KeptImage built) {
+    ImageDemand offer = ImageDemand.newBuilder().setSubject(base.subject).setOrphaned(true).build();
+    if (!Placement.hasSuccession(base.catalog())) {
+      discard();
+    } else if (holders.askKeepers(base.catalog(), offer) instanceof ImageLayout other
+        && other.getImage() != built.shape().getImage()
+        && Directory.isWhole(other)
+        && built.equals(image)
+        && !working) {
+      built.abandon();
+      image = null;
+    }
   }
 
   private void watch(KeptImage built) {
     for (; built.equals(image); lane.sleep(WATCH_MILLIS)) {
       built.judgeHolders();
-      CatalogView catalog = base.catalog();
-      if (idle.passed()
-          || !ImagedLayers.isCurrent(catalog, base.subject)
-          || !Placement.keeperOf(catalog, base.subject).equals(Optional.of(holders.rpc().self()))) {
+      if (!ImagedLayers.isCurrent(base.catalog(), base.subject)
+          || (idle.passed() && !servesManyForks(built))) {
         discard();
+        return;
       } else if (review.passed()) {
         review(built);
+      }
+      if (!isFirstKeeper()) {
+        handOver(built);
       }
     }
   }

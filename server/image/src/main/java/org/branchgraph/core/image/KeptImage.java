@@ -1,5 +1,7 @@
 package org.branchgraph.core.image;
 
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.image.BaseLayer.Effort;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
@@ -100,6 +102,10 @@ final class KeptImage {
       if (!holder.isEmpty()) {
         holders.send(holder, ImageCalls.RELEASE, name);
       }
+      forget();
+    }
+
+    void forget() {
       holder = "";
       sealed = false;
       isSlow = false;
@@ -128,6 +134,19 @@ final class KeptImage {
       IntStream.rangeClosed(1, marks.size()).forEach(this::sendMarks);
       SealPart.Builder request = SealPart.newBuilder().setName(name);
       sealed = tell(ImageCalls.SEAL, request.setFrom(from).setTo(to).build());
+    }
+
+    void list() {
+      ListPart.Builder request = ListPart.newBuilder().setName(name);
+      do {
+        Promise<Extract> reply = holders.ask(holder, ImageCalls.LIST, request.build());
+        if (reply.failure() != null) {
+          lose();
+          return;
+        }
+        roster.gather(reply.await());
+        request.setFromRow((int) reply.await().getNext());
+      } while (request.getFromRow() > 0 && sealed && roster.isGathering());
     }
 
     void renewUntilReleased() {
@@ -244,12 +263,11 @@ final class KeptImage {
   /** The first of the nodes that sets memory aside for the part, or empty. */
   private String reserve(KeptPart part, Iterator<String> nodes) {
     ReservePart request =
-        ReservePart.newBuilder()
+        cut.toReservation()
             .setName(part.name)
             .setKind(base.subject.getKind())
-            .setBytes(cut.partBytes())
-            .setLists(cut.listsPerPart())
-            .addAllBounds(shape.getBoundsList())
+            .setSubject(base.subject)
+            .setStamp(shape.getStamp())
             .build();
     while (nodes.hasNext()) {
       String node = nodes.next();
@@ -323,7 +341,7 @@ final class KeptImage {
           part.lose();
         }
       }
-      fill(true);
+      fill(Effort.GENTLE);
     } finally {
       moving.forEach(KeptPart::releaseFormer);
       laggards = Set.of();
@@ -332,9 +350,13 @@ final class KeptImage {
   }
 
   /** Copies the layer to the parts that were placed. Those that fail are missing afterwards. */
-  void fill(boolean gently) {
+  void fill(Effort effort) {
     try {
-      base.inParallel(pieces(), piece -> copy(piece, gently));
+      if (effort == Effort.ALL_NODES) {
+        base.onAllNodes(pieces(), Piece::hashes, piece -> copy(piece, false));
+      } else {
+        base.inParallel(pieces(), piece -> copy(piece, effort == Effort.GENTLE));
+      }
       base.requireKept(shape.getStamp());
       forEach(KeptPart::isFilling, part -> part.seal(part.hashes().from(), part.hashes().to()));
       roster.publish(shape, missingParts() == 0);
@@ -361,6 +383,28 @@ final class KeptImage {
       shape.addWindows(source.shape.getWindows(window));
     }
     forEach(KeptPart::isFilling, part -> part.seal(0, copy.chunksOf(part.name.getPart())));
+  }
+
+  /**
+   * Gives another keeper's parts this image's name. It begins with one window: the old marks stay
+   * on the holders, where they can only send a reader to the shards.
+   */
+  void takeOver(Orphan orphan) {
+    forEach(
+        part -> orphan.holders().containsKey(part.name.getPart()),
+        part -> {
+          String holder = orphan.holders().getOrDefault(part.name.getPart(), "");
+          AdoptPart.Builder request = AdoptPart.newBuilder().setNewImage(shape.getImage());
+          request.setName(part.name.toBuilder().setImage(orphan.image()));
+          part.sealed = holders.tell(holder, ImageCalls.ADOPT, request.build());
+          part.holder = part.sealed ? holder : "";
+        });
+  }
+
+  /** For the parts that were taken over. One that fails is lost, and its next fill is gathered. */
+  void gatherRoster() {
+    forEach(part -> part.sealed && roster.isGathering(), KeptPart::list);
+    roster.publish(shape, missingParts() == 0);
   }
 
   /** Shuffled, since the shards of one node and the pieces of one part are neighbours. */
@@ -461,6 +505,12 @@ final class KeptImage {
         .flatMapToLong(window -> LongStream.of(window.getFrom(), window.getUntil()))
         .filter(ImagedLayers.keptStamps(base.catalog(), base.subject))
         .findFirst();
+  }
+
+  /** Lets the leases run out, so that its readers have time to hear of another image. */
+  void abandon() {
+    released = true;
+    parts.forEach(KeptPart::forget);
   }
 
   void release() {

@@ -1,5 +1,7 @@
 package org.branchgraph.core.image;
 
+import com.google.common.collect.Comparators;
+import org.branchgraph.core.catalog.ClusterVersion;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -9,7 +11,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -20,11 +21,21 @@ import org.branchgraph.core.catalog.Shard;
 
 /** Which nodes keep and hold an image. Every node works that out from its copy of the catalog. */
 final class Placement {
+  private static final int KEEPERS = 4;
+
   private Placement() {}
 
-  /** Nodes that disagree for a while only have a second image built. */
-  static Optional<String> keeperOf(CatalogView catalog, ImageSubject subject) {
-    return nodes(catalog).max(rendezvous(subject)).map(NodeRow::getAddress);
+  /** The keeper, and then those that stand in for it. Two at once cost only work. */
+  static List<String> keepersOf(CatalogView catalog, ImageSubject subject) {
+    int count = hasSuccession(catalog) ? KEEPERS : 1;
+    return nodes(catalog).collect(Comparators.greatest(count, rendezvous(subject))).stream()
+        .map(NodeRow::getAddress)
+        .toList();
+  }
+
+  /** Whether a keeper may take over another's image. */
+  static boolean hasSuccession(CatalogView catalog) {
+    return ClusterVersion.isInForce(ClusterVersion.SINCE_0_6_0, catalog);
   }
 
   /**

@@ -26,16 +26,31 @@ final class Sample {
   /**
    * How an image is divided. See {@link ImageLayout}.
    *
+   * @param entities about so many in all
    * @param listsPerPart 0 unless it is depth-first
    */
-  record Cut(int parts, List<String> bounds, long partBytes, long listsPerPart) {
-    /** For the same lists, of which there are about so many, in as few parts as will fit. */
-    Cut depthFirst(long entities, long partBytesMax) {
+  record Cut(int parts, List<String> bounds, long partBytes, long listsPerPart, long entities) {
+    static Cut of(ReservePart part) {
+      return new Cut(
+          part.getParts(), part.getBoundsList(), part.getBytes(), part.getLists(), part.getEntities());
+    }
+
+    ReservePart.Builder toReservation() {
+      return ReservePart.newBuilder()
+          .setParts(parts)
+          .addAllBounds(bounds)
+          .setBytes(partBytes)
+          .setLists(listsPerPart)
+          .setEntities(entities);
+    }
+
+    /** For the same lists, in as few parts as will fit. */
+    Cut depthFirst(long partBytesMax) {
       long lists = (long) (entities * HEADROOM_OF_ENTITIES);
       long bytes = parts * (partBytes - PART_SLACK_BYTES) + DepthFirstPart.tableBytes(lists);
       int count = (int) Math.ceilDiv(bytes, Math.max(1, partBytesMax - PART_SLACK_BYTES));
       return new Cut(
-          count, List.of(), bytes / count + PART_SLACK_BYTES, Math.ceilDiv(lists, count));
+          count, List.of(), bytes / count + PART_SLACK_BYTES, Math.ceilDiv(lists, count), entities);
     }
   }
 
@@ -115,7 +130,8 @@ final class Sample {
         ofEntities ? parts : bounds.size() + 1,
         bounds,
         bytesToReserve() / parts + PART_SLACK_BYTES,
-        0);
+        0,
+ layerEntities());
   }
 
   private long bytesToReserve() {

@@ -95,7 +95,7 @@ class DepthFirstOrderTest {
         lists.entrySet().stream()
             .mapToLong(list -> ChunkWriter.bytesAtMost(list.getKey(), list.getValue()))
             .sum();
-    Sample.Cut cut = new Sample.Cut(1, List.of(), bytes, 0).depthFirst(ENTITIES, PART_BYTES);
+    Sample.Cut cut = new Sample.Cut(1, List.of(), bytes, 0, ENTITIES).depthFirst(PART_BYTES);
     List<DepthFirstPart> parts =
         Stream.generate(() -> new DepthFirstPart(memory, cut.listsPerPart()))
             .limit(cut.parts())

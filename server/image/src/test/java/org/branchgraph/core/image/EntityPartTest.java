@@ -1,5 +1,6 @@
 package org.branchgraph.core.image;
 
+import org.branchgraph.core.graph.Span;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -58,6 +59,19 @@ class EntityPartTest {
       cursor.moveTo(number);
       assertThat(cursor.records()).isEqualTo(entities.get(number));
     }
+  }
+
+  @Test
+  void anOmittedEntityStaysUnknownIfItsMarkCameBeforeTheSeal() {
+    Span large = Spans.entity("large", Part.HEADER, Part.OUT);
+    RowWriter writer = new RowWriter();
+    writer.omit(large.hash());
+    EntityPart part = new EntityPart(new ImageMemory(1 << 20, 0, bytes -> {}));
+    part.put(PutChunk.newBuilder().setTo(Spans.HASHES).setChunk(writer.chunk(0)).build());
+    part.mark(MarkChanged.newBuilder().setWindow(1).addHashes((int) large.hash()).build());
+    part.seal(SealPart.newBuilder().setTo(Spans.HASHES).build());
+
+    assertThat(part.point(large, 0, 1000)).isNull();
   }
 
   @Test

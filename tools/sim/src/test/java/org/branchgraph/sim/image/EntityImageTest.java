@@ -376,7 +376,7 @@ class EntityImageTest {
     }
   }
 
-  private static void awaitRoster(River river, SimBranch fork) {
+  static void awaitRoster(River river, SimBranch fork) {
     LongSupplier checks =
         () ->
             river.cluster.nodes().stream().mapToLong(node -> node.images().counts().checks()).sum();
@@ -391,7 +391,7 @@ class EntityImageTest {
   }
 
   /** Reads all reaches. */
-  private static double servedShare(River river, SimBranch fork) {
+  static double servedShare(River river, SimBranch fork) {
     ToLongFunction<ToLongFunction<ImageCounts.Kind>> sum =
         count ->
             river.cluster.nodes().stream()
@@ -409,7 +409,7 @@ class EntityImageTest {
     return (double) served / Math.max(1, served + missed);
   }
 
-  private static ImageLayout layoutAt(River river, SimNode node) {
+  static ImageLayout layoutAt(River river, SimNode node) {
     Branch main = requireNonNull(node.gateway().catalog().view().branch(river.main.id()));
     return node.imageReaders().stream()
         .map(reader -> reader.entities(main))
@@ -419,7 +419,7 @@ class EntityImageTest {
   }
 
   /** Empty if the fork's leader is the keeper. */
-  private static String keeperOf(River river, SimBranch fork) {
+  static String keeperOf(River river, SimBranch fork) {
     String[] keeper = {""};
     Runnable stop =
         river
@@ -436,7 +436,7 @@ class EntityImageTest {
     return keeper[0];
   }
 
-  private static void requireAllAsStored(River river, SimTransaction tx) {
+  static void requireAllAsStored(River river, SimTransaction tx) {
     List<String> many =
         Stream.concat(river.changedIds().stream(), River.ids().stream()).limit(1000).toList();
     assertThat(tx.get(get(many, false)))

@@ -1,0 +1,201 @@
+package org.branchgraph.sim.image;
+
+import org.branchgraph.sim.client.SimClient;
+import org.branchgraph.sim.client.SimTransaction;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.sim.image.EntityImageTest.awaitImage;
+import static org.branchgraph.sim.image.EntityImageTest.awaitRoster;
+import static org.branchgraph.sim.image.EntityImageTest.requireAllAsStored;
+import static org.branchgraph.sim.image.EntityImageTest.servedShare;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.PrepareRequest;
+import org.branchgraph.api.PrepareState;
+import org.branchgraph.core.image.ImageCalls;
+import org.branchgraph.core.net.Method;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.world.Frames;
+import org.junit.jupiter.api.Test;
+
+/** An image is there before its forks are read, and outlasts its keeper and its holders. */
+class PreparedImageTest {
+  private static final long HOUR = 3_600_000;
+  private static final int MANY = 100;
+
+  @Test
+  void manyForksGetAnImageUnreadAndKeepItForHours() {
+    Seeds.run(
+        1,
+        world -> {
+          River river = River.withRoomForEntities(world, HOUR);
+          List<SimBranch> forks = forkMany(river, "night");
+          world.sleep(5000);
+          assertThat(holders(river)).isNotEmpty();
+
+          world.sleep(HOUR + 60_000);
+          List<String> scanned = calleesOf(river, ImageCalls.EXTRACT);
+          assertThat(servedShare(river, forks.getLast())).isGreaterThan(0.9);
+          assertThat(scanned).isEmpty();
+        });
+  }
+
+  @Test
+  void theCommandWaitsForImagesOfEntitiesAndLinksAtTheNewestForks() {
+    Seeds.run(
+        2,
+        world -> {
+          River river = new River(world, HOUR, River.INHERITED_BYTES, 1 << 20);
+          assertThat(prepare(river, "main")).isEqualTo(PrepareState.getDefaultInstance());
+          assertThat(ClientError.codeOf(() -> prepare(river, "none"))).isEqualTo(ErrorCode.NOT_FOUND);
+          SimBranch old = forkMany(river, "old").getFirst();
+          IntStream.range(0, world.pick(List.of(1, 10))).forEach(_ -> river.main.write(river::changeEntities));
+          SimBranch fork = forkMany(river, "new").getFirst();
+
+          assertThat(prepare(river, world.pick(List.of("main", fork.name()))).getParts()).isEqualTo(2);
+
+          List<String> scanned = calleesOf(river, ImageCalls.EXTRACT);
+          assertThat(servedShare(river, fork)).isGreaterThan(0.9);
+          SimTransaction walker = fork.weak();
+          IntStream.range(0, 2).forEach(_ -> walker.traverse(River.whole(true)));
+          walker.rollback();
+          assertThat(river.cluster.nodes()).anyMatch(node -> node.images().counts().lists.served() > 0);
+          River.requireAsListed(fork.weak(), River.whole(true));
+          assertThat(scanned).isEmpty();
+          requireAllAsStored(river, fork.weak());
+          requireAllAsStored(river, old.weak());
+        });
+  }
+
+  @Test
+  void theCommandSaysWhyThereIsNoImage() {
+    Seeds.run(
+        1,
+        world -> {
+          River river = new River(world, HOUR, 2 << 10);
+          river.main.fork("fork");
+          assertThat(prepare(river, "main").getProblemsList()).first().asString().contains("holders");
+        });
+  }
+
+  @Test
+  void aLostHolderIsReplacedBeforeAnyRead() {
+    Seeds.run(
+        2,
+        world -> {
+          River river = River.withRoomForEntities(world, HOUR);
+          SimBranch fork = forkMany(river, "night").getFirst();
+          world.sleep(10_000);
+          List<SimNode> before = holders(river);
+
+          world.pick(before).crash();
+          world.sleep(20_000);
+
+          assertThat(holders(river)).hasSameSizeAs(before);
+          servedShare(river, fork);
+          assertThat(servedShare(river, fork)).isGreaterThan(0.9);
+          requireAllAsStored(river, fork.weak());
+        });
+  }
+
+  @Test
+  void anImageOutlastsItsKeeperAndReturnsToItWithoutAScan() {
+    Seeds.run(
+        4,
+        world -> {
+          River river = new River(world, HOUR, 80 << 10, 1 << 20);
+          river.main.write(tx -> tx.create("note", "Table", Map.of("rows", "x".repeat(300 << 10))));
+          List<String> keepers = calleesOf(river, ImageCalls.DEMAND);
+          SimBranch fork = forkMany(river, "night").getFirst();
+          river.main.write(river::changeEntities);
+          world.sleep(10_000);
+          SimNode keeper = river.nodeAt(keepers.getFirst());
+          SimBranch later = river.main.fork("later");
+          awaitImage(river, later);
+          boolean holdsToo = holders(river).contains(keeper);
+          List<String> scanned = calleesOf(river, ImageCalls.EXTRACT);
+
+          Runnable end = fail(river, keeper);
+          world.sleep(world.pick(List.of(8000L, 50_000L)));
+          SimClient client = river.cluster.client(river.cluster.node(keeper == river.cluster.node(0) ? 1 : 0));
+          SimBranch main = client.branch(river.main);
+          main.write(river::changeEntities);
+          List<SimBranch> forks = List.of(main.fork("last"), client.branch(later), client.branch(fork));
+          requireServedAndRight(river, forks);
+          end.run();
+          world.sleep(world.pick(List.of(2000L, 70_000L)));
+          requireServedAndRight(river, forks.reversed());
+
+          assertThat(holdsToo || scanned.isEmpty()).as("no shard was scanned").isTrue();
+          awaitRoster(river, fork);
+          fork.write(tx -> tx.set("note", Map.of("flow", 1)));
+          assertThat(ClientError.codeOf(() -> fork.write(tx -> tx.set("reach/7", Map.of("flow", 1)))))
+              .isEqualTo(ErrorCode.NOT_FOUND);
+        });
+  }
+
+  private static void requireServedAndRight(River river, List<SimBranch> forks) {
+    for (SimBranch fork : forks) {
+      requireAllAsStored(river, fork.weak());
+      awaitImage(river, fork);
+      requireAllAsStored(river, fork.weak());
+    }
+  }
+
+  /** Crashes the node or cuts it off, and returns what ends that. */
+  private static Runnable fail(River river, SimNode node) {
+    if (river.world.chance(0.5)) {
+      node.crash();
+      return node::start;
+    }
+    river
+        .world
+        .network()
+        .partition(
+            List.of(node.address()),
+            river.cluster.nodes().stream().filter(other -> other != node).map(SimNode::address).toList());
+    return river.world.network()::heal;
+  }
+
+  private static List<SimBranch> forkMany(River river, String prefix) {
+    return river.main.forkMany(IntStream.range(0, MANY).mapToObj(i -> prefix + i).toList(), 0);
+  }
+
+  private static List<SimNode> holders(River river) {
+    return river.cluster.nodes().stream()
+        .filter(node -> node.isUp() && node.images().heldBytes() > 0)
+        .toList();
+  }
+
+  /** The list grows with each such call. */
+  private static List<String> calleesOf(River river, Method<?, ?> method) {
+    List<String> callees = new ArrayList<>();
+    river
+        .world
+        .network()
+        .tap(
+            (from, to, frame) -> {
+              if (Frames.calls(frame, method)) {
+                callees.add(to);
+              }
+              return 0;
+            });
+    return callees;
+  }
+
+  private static PrepareState prepare(River river, String branch) {
+    PrepareRequest request = PrepareRequest.newBuilder().setName(branch).setIncoming(true).build();
+    PrepareState state;
+    do {
+      state = river.cluster.client().call(BranchesGrpc.getPrepareMethod(), request);
+    } while (state.getUnderWay());
+    return state;
+  }
+}
