@@ -1,7 +1,5 @@
 package org.branchgraph.client;
 
-import org.branchgraph.api.PrepareRequest;
-import org.branchgraph.api.PrepareState;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -31,6 +29,8 @@ import org.branchgraph.api.LogRequest;
 import org.branchgraph.api.MergeProgress;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.PrepareRequest;
+import org.branchgraph.api.PrepareState;
 import org.branchgraph.api.Revision;
 import org.branchgraph.api.Revisions;
 import org.branchgraph.api.Selection;
@@ -230,7 +230,8 @@ public final class Branch {
    * @param outgoing and for those of outgoing ones
    */
   public PrepareState prepare(boolean incoming, boolean outgoing) {
-    var request = PrepareRequest.newBuilder().setName(ref()).setIncoming(incoming).setOutgoing(outgoing);
+    var request =
+        PrepareRequest.newBuilder().setName(ref()).setIncoming(incoming).setOutgoing(outgoing);
     PrepareState state;
     do {
       state = database.call(BranchesGrpc.getPrepareMethod(), request.build());

@@ -1,6 +1,5 @@
 package org.branchgraph.bench;
 
-import org.branchgraph.api.PrepareState;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Comparator;
@@ -11,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.api.Pass;
+import org.branchgraph.api.PrepareState;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
@@ -268,7 +268,10 @@ public final class Bench {
       result.put("prepare_seconds", Tasks.secondsSince(start));
       progress.accept(
           String.format(
-              Locale.ROOT, "Prepared %d parts of images in %.1f s", state.getParts(), Tasks.secondsSince(start)));
+              Locale.ROOT,
+              "Prepared %d parts of images in %.1f s",
+              state.getParts(),
+              Tasks.secondsSince(start)));
     }
     team.meet("prepared");
   }

@@ -1,6 +1,5 @@
 package org.branchgraph.cli;
 
-import org.branchgraph.api.PrepareState;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
 import java.time.Duration;
@@ -15,6 +14,7 @@ import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.DeleteBranchesRequest;
 import org.branchgraph.api.Glob;
+import org.branchgraph.api.PrepareState;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.jspecify.annotations.Nullable;
@@ -182,7 +182,8 @@ final class BranchCommand {
           Map.of("prepared", name, "parts", state.getParts()),
           state.getParts() == 0
               ? name + " gets no image: it is small, has no forks, or is a mirror."
-              : "The forks of %s are ready. Parts of images: %s.".formatted(name, state.getParts()));
+              : "The forks of %s are ready. Parts of images: %s."
+                  .formatted(name, state.getParts()));
     }
   }
 

@@ -1,6 +1,5 @@
 package org.branchgraph.core.node;
 
-import org.branchgraph.core.image.Preparation;
 import org.branchgraph.core.access.TokenApi;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.branch.BranchApi;
@@ -19,6 +18,7 @@ import org.branchgraph.core.commits.CommitsApi;
 import org.branchgraph.core.commits.ImportLog;
 import org.branchgraph.core.compare.ChangeService;
 import org.branchgraph.core.compare.CompareApi;
+import org.branchgraph.core.image.Preparation;
 import org.branchgraph.core.merge.MergeApi;
 import org.branchgraph.core.merge.MergeFactory;
 import org.branchgraph.core.merge.MergeJanitor;

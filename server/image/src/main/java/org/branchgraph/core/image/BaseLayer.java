@@ -1,18 +1,18 @@
 package org.branchgraph.core.image;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import org.branchgraph.core.catalog.CatalogTable;
-import org.branchgraph.core.catalog.NodeRow;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
@@ -89,7 +89,8 @@ final class BaseLayer {
         pieces.stream()
             .collect(
                 Collectors.groupingBy(
-                    piece -> view.shardAt(first + hashes.apply(piece).from()).getMembers(0).getNode(),
+                    piece ->
+                        view.shardAt(first + hashes.apply(piece).from()).getMembers(0).getNode(),
                     LinkedHashMap::new,
                     Collectors.toList()));
     Parallel.forEach(

@@ -1,10 +1,10 @@
 package org.branchgraph.core.image;
 
-import java.util.List;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.protobuf.MessageLite;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.net.Method;

@@ -1,13 +1,12 @@
 package org.branchgraph.core.image;
 
-import org.branchgraph.core.runtime.Invariants;
-import java.util.LinkedHashMap;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +23,7 @@ import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Replica;
@@ -47,6 +47,7 @@ final class Holder {
 
   /** A part has one name for each keeper that has taken its image over. */
   private final Map<PartName, HeldPart> parts = new ConcurrentHashMap<>();
+
   private final Map<PartName, Lease> leases = new LinkedHashMap<>();
 
   Holder(ImageMemory memory) {
@@ -127,7 +128,8 @@ final class Holder {
         .addAllParts(
             leases.values().stream()
                 .map(Lease::terms)
-                .filter(each -> each.getSubject().equals(subject) && part(each.getName()).isSealed())
+                .filter(
+                    each -> each.getSubject().equals(subject) && part(each.getName()).isSealed())
                 .toList())
         .build();
   }
@@ -174,7 +176,10 @@ final class Holder {
   private void renew(PartName name, Lane lane, Catalog catalog) {
     memory.setLeadsForks(leadsForks(lane, catalog.view()));
     if (memory.isOverdrawn() && parts.get(name) instanceof HeldPart part) {
-      leases.keySet().stream().filter(each -> part.equals(parts.get(each))).toList().forEach(this::release);
+      leases.keySet().stream()
+          .filter(each -> part.equals(parts.get(each)))
+          .toList()
+          .forEach(this::release);
     }
     Deadline end = lane.deadline(LEASE_MILLIS);
     if (leases.computeIfPresent(name, (unused, old) -> new Lease(old.terms(), end)) == null) {
@@ -203,7 +208,9 @@ final class Holder {
         ImageDemand.Builder call = ImageDemand.newBuilder().setSubject(lease.terms().getSubject());
         if (ImagedLayers.isCurrent(catalog.view(), call.getSubject())) {
           rpc.lane()
-              .start(() -> new Holders(rpc).askKeepers(catalog.view(), call.setOrphaned(true).build()));
+              .start(
+                  () ->
+                      new Holders(rpc).askKeepers(catalog.view(), call.setOrphaned(true).build()));
         }
       }
       rpc.lane().sleep(isOrphan ? SILENCE_MILLIS : SILENCE_MILLIS - silentMillis);

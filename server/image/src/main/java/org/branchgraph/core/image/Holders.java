@@ -1,14 +1,14 @@
 package org.branchgraph.core.image;
 
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.core.catalog.CatalogView;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Promise;
+import org.jspecify.annotations.Nullable;
 
 /** The calls with which keepers and replicas fill and tend parts. */
 record Holders(Rpc rpc) {
@@ -26,7 +26,8 @@ record Holders(Rpc rpc) {
   /** Tries again for a while, and returns the last try once it has ended. */
   <Q extends MessageLite, R extends MessageLite> Promise<R> ask(
       String holder, Method<Q, R> method, Q request) {
-    Deadline deadline = rpc.lane().deadline(method.equals(ImageCalls.PUT) ? PUT_PATIENCE_MILLIS : PATIENCE_MILLIS);
+    Deadline deadline =
+        rpc.lane().deadline(method.equals(ImageCalls.PUT) ? PUT_PATIENCE_MILLIS : PATIENCE_MILLIS);
     for (int tries = 0; ; tries++) {
       Promise<R> reply = send(holder, method, request);
       Failure failure = reply.settle();

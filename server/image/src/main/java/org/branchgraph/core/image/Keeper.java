@@ -1,9 +1,9 @@
 package org.branchgraph.core.image;
 
-import org.branchgraph.core.image.BaseLayer.Effort;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.collect.Range;
+import org.branchgraph.core.image.BaseLayer.Effort;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
@@ -206,12 +206,17 @@ final class Keeper {
     if (orphan == null) {
       return false;
     }
-    KeptImage found = new KeptImage(base, holders, orphan.stamp(), orphan.cut(), memory.rosterBytes());
+    KeptImage found =
+        new KeptImage(base, holders, orphan.stamp(), orphan.cut(), memory.rosterBytes());
     found.takeOver(orphan);
     entities = orphan.cut().entities();
     failures = 0;
     adopt(found);
-    LOG.info("Took over {}, on {} of {} holders", found, found.parts() - found.missingParts(), found.parts());
+    LOG.info(
+        "Took over {}, on {} of {} holders",
+        found,
+        found.parts() - found.missingParts(),
+        found.parts());
     found.gatherRoster();
     return true;
   }
@@ -473,7 +478,10 @@ final class Keeper {
           && (base.subject.getKind() == ImageKind.ENTITIES || inUseUntil.passed())
           && servesManyForks(built)) {
         long stamp = built.keptStamp().orElse(0);
-        note(ImageDemand.newBuilder().setPrepare(StampWindow.newBuilder().setFrom(stamp).setUntil(stamp)).build());
+        note(
+            ImageDemand.newBuilder()
+                .setPrepare(StampWindow.newBuilder().setFrom(stamp).setUntil(stamp))
+                .build());
       }
     }
   }

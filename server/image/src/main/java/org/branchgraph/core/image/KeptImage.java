@@ -1,7 +1,5 @@
 package org.branchgraph.core.image;
 
-import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.image.BaseLayer.Effort;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
@@ -30,11 +28,13 @@ import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.image.BaseLayer.Effort;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.runtime.Promise;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -33,7 +33,8 @@ record Orphan(long image, long stamp, Sample.Cut cut, Map<Integer, String> holde
     Map<Long, Orphan> found = new LinkedHashMap<>();
     for (int i = 0; i < nodes.size(); i++) {
       Promise<HeldParts> reply = replies.get(i);
-      for (ReservePart part : reply.settle() == null ? reply.await().getPartsList() : List.<ReservePart>of()) {
+      for (ReservePart part :
+          reply.settle() == null ? reply.await().getPartsList() : List.<ReservePart>of()) {
         found
             .computeIfAbsent(
                 part.getName().getImage(),

@@ -1,7 +1,6 @@
 package org.branchgraph.core.image;
 
 import com.google.common.collect.Comparators;
-import org.branchgraph.core.catalog.ClusterVersion;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -16,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
 

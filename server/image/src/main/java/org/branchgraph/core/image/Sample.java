@@ -32,7 +32,11 @@ final class Sample {
   record Cut(int parts, List<String> bounds, long partBytes, long listsPerPart, long entities) {
     static Cut of(ReservePart part) {
       return new Cut(
-          part.getParts(), part.getBoundsList(), part.getBytes(), part.getLists(), part.getEntities());
+          part.getParts(),
+          part.getBoundsList(),
+          part.getBytes(),
+          part.getLists(),
+          part.getEntities());
     }
 
     ReservePart.Builder toReservation() {
@@ -131,7 +135,7 @@ final class Sample {
         bounds,
         bytesToReserve() / parts + PART_SLACK_BYTES,
         0,
- layerEntities());
+        layerEntities());
   }
 
   private long bytesToReserve() {

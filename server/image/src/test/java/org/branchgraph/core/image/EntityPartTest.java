@@ -1,6 +1,5 @@
 package org.branchgraph.core.image;
 
-import org.branchgraph.core.graph.Span;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +22,7 @@ import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Values;
 import org.branchgraph.core.graph.Version;

@@ -1,7 +1,5 @@
 package org.branchgraph.sim.image;
 
-import org.branchgraph.sim.client.SimClient;
-import org.branchgraph.sim.client.SimTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.image.EntityImageTest.awaitImage;
 import static org.branchgraph.sim.image.EntityImageTest.awaitRoster;
@@ -22,6 +20,8 @@ import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimClient;
+import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.Frames;
 import org.junit.jupiter.api.Test;
 
@@ -54,19 +54,23 @@ class PreparedImageTest {
         world -> {
           River river = new River(world, HOUR, River.INHERITED_BYTES, 1 << 20);
           assertThat(prepare(river, "main")).isEqualTo(PrepareState.getDefaultInstance());
-          assertThat(ClientError.codeOf(() -> prepare(river, "none"))).isEqualTo(ErrorCode.NOT_FOUND);
+          assertThat(ClientError.codeOf(() -> prepare(river, "none")))
+              .isEqualTo(ErrorCode.NOT_FOUND);
           SimBranch old = forkMany(river, "old").getFirst();
-          IntStream.range(0, world.pick(List.of(1, 10))).forEach(_ -> river.main.write(river::changeEntities));
+          IntStream.range(0, world.pick(List.of(1, 10)))
+              .forEach(_ -> river.main.write(river::changeEntities));
           SimBranch fork = forkMany(river, "new").getFirst();
 
-          assertThat(prepare(river, world.pick(List.of("main", fork.name()))).getParts()).isEqualTo(2);
+          assertThat(prepare(river, world.pick(List.of("main", fork.name()))).getParts())
+              .isEqualTo(2);
 
           List<String> scanned = calleesOf(river, ImageCalls.EXTRACT);
           assertThat(servedShare(river, fork)).isGreaterThan(0.9);
           SimTransaction walker = fork.weak();
           IntStream.range(0, 2).forEach(_ -> walker.traverse(River.whole(true)));
           walker.rollback();
-          assertThat(river.cluster.nodes()).anyMatch(node -> node.images().counts().lists.served() > 0);
+          assertThat(river.cluster.nodes())
+              .anyMatch(node -> node.images().counts().lists.served() > 0);
           River.requireAsListed(fork.weak(), River.whole(true));
           assertThat(scanned).isEmpty();
           requireAllAsStored(river, fork.weak());
@@ -81,7 +85,10 @@ class PreparedImageTest {
         world -> {
           River river = new River(world, HOUR, 2 << 10);
           river.main.fork("fork");
-          assertThat(prepare(river, "main").getProblemsList()).first().asString().contains("holders");
+          assertThat(prepare(river, "main").getProblemsList())
+              .first()
+              .asString()
+              .contains("holders");
         });
   }
 
@@ -124,10 +131,12 @@ class PreparedImageTest {
 
           Runnable end = fail(river, keeper);
           world.sleep(world.pick(List.of(8000L, 50_000L)));
-          SimClient client = river.cluster.client(river.cluster.node(keeper == river.cluster.node(0) ? 1 : 0));
+          SimClient client =
+              river.cluster.client(river.cluster.node(keeper == river.cluster.node(0) ? 1 : 0));
           SimBranch main = client.branch(river.main);
           main.write(river::changeEntities);
-          List<SimBranch> forks = List.of(main.fork("last"), client.branch(later), client.branch(fork));
+          List<SimBranch> forks =
+              List.of(main.fork("last"), client.branch(later), client.branch(fork));
           requireServedAndRight(river, forks);
           end.run();
           world.sleep(world.pick(List.of(2000L, 70_000L)));
@@ -136,7 +145,8 @@ class PreparedImageTest {
           assertThat(holdsToo || scanned.isEmpty()).as("no shard was scanned").isTrue();
           awaitRoster(river, fork);
           fork.write(tx -> tx.set("note", Map.of("flow", 1)));
-          assertThat(ClientError.codeOf(() -> fork.write(tx -> tx.set("reach/7", Map.of("flow", 1)))))
+          assertThat(
+                  ClientError.codeOf(() -> fork.write(tx -> tx.set("reach/7", Map.of("flow", 1)))))
               .isEqualTo(ErrorCode.NOT_FOUND);
         });
   }
@@ -160,7 +170,10 @@ class PreparedImageTest {
         .network()
         .partition(
             List.of(node.address()),
-            river.cluster.nodes().stream().filter(other -> other != node).map(SimNode::address).toList());
+            river.cluster.nodes().stream()
+                .filter(other -> other != node)
+                .map(SimNode::address)
+                .toList());
     return river.world.network()::heal;
   }
 
