@@ -120,6 +120,7 @@ public final class Node {
             heap,
             recentUsers,
             Cypher.factory(router, sites, heap.heapBytes(), clock));
+    gateway.transactions().setPresence(membership.lease());
     Api api = new Api();
     Services services =
         new Services(host, membership, gateway, membership.hostOn(rpc, router), api);

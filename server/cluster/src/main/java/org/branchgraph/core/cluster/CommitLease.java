@@ -4,8 +4,10 @@ import static org.branchgraph.core.runtime.Done.DONE;
 import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Presence;
 import org.branchgraph.core.cluster.recovery.LeaseStops;
 import org.branchgraph.core.cluster.time.ClusterClock;
 import org.branchgraph.core.net.Rpc;
@@ -25,8 +27,11 @@ import org.jspecify.annotations.Nullable;
  * of its former lease only once every node that shares a shard with it has answered. None of those
  * has then been revived without it.
  */
-public final class CommitLease {
+public final class CommitLease implements Presence {
   public static final long MILLIS = 600_000;
+
+  /** A row that stops the renewals is younger than the last one. The rest is for the clocks. */
+  private static final long CERTAIN_MILLIS = LeaseStops.GIVE_UP_MILLIS_MIN * 4 / 5;
 
   private static final long RENEWAL_MILLIS = 60_000;
   private static final long ATTEMPT_MILLIS = 2000;
@@ -43,6 +48,12 @@ public final class CommitLease {
   private final Catalog catalog;
   private final ClusterClock clock;
   private volatile @Nullable End end;
+  private volatile @Nullable End certainUntil;
+  private final AtomicLong returns = new AtomicLong();
+
+  /** It outlasts a removal of the row whose answer is lost. */
+  private boolean wasGivenUp;
+
   private Promise<Done> wanted = new Promise<>();
 
   CommitLease(NodeParts parts) {
@@ -52,6 +63,13 @@ public final class CommitLease {
     state = new NodeState(parts.store());
     catalog = parts.catalog().on(lane);
     clock = parts.clock();
+    parts.catalog().watch(List.of(LeaseStops.TABLE), this::renewIfGivenUp);
+  }
+
+  private void renewIfGivenUp() {
+    if (LeaseStops.isGivenUp(catalog.view(), self)) {
+      lane.execute(() -> wanted.complete(DONE));
+    }
   }
 
   void start() {
@@ -70,11 +88,25 @@ public final class CommitLease {
 
   /** As {@link #require}. A lease that has lapsed is renewed as soon as anybody asks. */
   boolean isHeld(long nanos) {
-    if (end instanceof End current && nanos < current.nanos() && clock.wall() < current.wall()) {
+    if (isBefore(end, nanos)) {
       return true;
     }
     lane.execute(() -> wanted.complete(DONE));
     return false;
+  }
+
+  @Override
+  public long returns() {
+    return returns.get();
+  }
+
+  @Override
+  public boolean isCertain(long nanos) {
+    return isBefore(certainUntil, nanos);
+  }
+
+  private boolean isBefore(@Nullable End limit, long nanos) {
+    return limit != null && nanos < limit.nanos() && clock.wall() < limit.wall();
   }
 
   private void keepRenewing() {
@@ -88,11 +120,22 @@ public final class CommitLease {
   /** It counts from before the question, whose answer a majority of the catalog confirms. */
   private void renew() {
     End next = endIn(MILLIS);
+    End certain = endIn(CERTAIN_MILLIS);
     long began = clock.isAgreed() ? clock.now() : 0;
     Deadline deadline = lane.deadline(ATTEMPT_MILLIS);
     if (catalog.refresh(deadline).get(LeaseStops.TABLE, self) != null) {
-      catalog.change(deadline, update -> update.remove(LeaseStops.TABLE, self));
+      catalog.change(
+          deadline,
+          update -> {
+            wasGivenUp |= LeaseStops.isGivenUp(update, self);
+            update.remove(LeaseStops.TABLE, self);
+          });
     }
+    if (wasGivenUp) {
+      wasGivenUp = false;
+      returns.incrementAndGet();
+    }
+    certainUntil = certain;
     end = next;
     state.setLeaseStart(began);
   }

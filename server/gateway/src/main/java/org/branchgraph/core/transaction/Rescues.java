@@ -6,6 +6,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -26,6 +27,7 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.shard.Reads;
 import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.transaction.plan.RecordSource;
 import org.branchgraph.core.transaction.plan.WritePlan;
@@ -104,6 +106,20 @@ public final class Rescues {
         requireUnswept(ids, tooLateAt, transaction.deadline(), EXPIRED);
       }
     }
+  }
+
+  /** Fails a commit if an entity that these edits name was flagged or swept since the snapshot. */
+  Reads unsweptCondition(List<WritePlan.Step> steps) {
+    List<Span> flags = new ArrayList<>();
+    Set<String> named = new HashSet<>();
+    for (WritePlan.Step step : steps) {
+      namedBy(step).filter(named::add).forEach(id -> flags.add(Spans.of(Keys.condemned(id))));
+    }
+    return Reads.newBuilder()
+        .setSince(transaction.snapshot())
+        .addAllSpans(Span.toMessages(flags))
+        .setCollector(true)
+        .build();
   }
 
   static Stream<String> namedBy(WritePlan.Step step) {

@@ -69,6 +69,7 @@ public final class Transaction extends Bag.Member {
   private final Begin begin;
   private Kind kind;
   private final long beganAt;
+  private final long returnsBefore;
   private @Nullable Claim claim;
   private boolean checksId;
   private final Snapshot snapshot;
@@ -104,6 +105,7 @@ public final class Transaction extends Bag.Member {
     this.kind = kind;
     work = new Work(deadline);
     beganAt = kind == Kind.READER && !begin.getStrong() ? 0 : snapshots.clock().now();
+    returnsBefore = transactions.returns();
     snapshot = openSnapshot(layers.branch());
   }
 
@@ -302,7 +304,25 @@ public final class Transaction extends Bag.Member {
     if (checksId) {
       shell.setIdPosition(CommitAttempt.positionOf(id, layers.id()));
     }
+    if (kind == Kind.WRITER && snapshot.stamp() != 0) {
+      guardAgainstUnseenSweeps(shell);
+    }
     return commits.run(shell.build(), author);
+  }
+
+  /**
+   * The collector does not wait for a node that was given up. One that may be, and cannot ask, has
+   * the shards check that no sweep has touched what the commit names.
+   */
+  private void guardAgainstUnseenSweeps(CommitRequest.Builder shell) {
+    // In this order, since a node counts its return before it is certain again.
+    boolean inDoubt = transactions.mayBeGivenUp();
+    if (transactions.returns() != returnsBefore) {
+      throw UNAVAILABLE.because(
+          "this transaction ended while its node was cut off, so it cannot write; run it again");
+    } else if (inDoubt) {
+      shell.addReads(rescues().unsweptCondition(steps));
+    }
   }
 
   private long after() {

@@ -14,6 +14,7 @@ import org.branchgraph.api.Inheritance;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.Presence;
 import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Version;
@@ -58,6 +59,8 @@ public final class Transactions {
   private final Bag<Transaction> open = new Bag<>();
   private final NavigableMap<Long, Deadline> leases = new TreeMap<>();
   private final Map<Integer, Long> forfeited = new HashMap<>();
+  private Presence presence = Presence.UNBROKEN;
+  private long returns;
   private long lastSequence;
   private LinkSource.Factory linkSources = (reader, query, progress) -> LinkSource.of(reader);
 
@@ -80,6 +83,25 @@ public final class Transactions {
     floor = snapshots.floor();
     name = lane.random().nextLong();
     openedNanos = lane.nanos();
+  }
+
+  /** Call it before the lane gets any work. */
+  public void setPresence(Presence ofNode) {
+    presence = ofNode;
+  }
+
+  /** See {@link Presence#returns}. */
+  long returns() {
+    long now = presence.returns();
+    if (now != returns) {
+      returns = now;
+      floor.startAgain();
+    }
+    return now;
+  }
+
+  boolean mayBeGivenUp() {
+    return !presence.isCertain(lane.nanos());
   }
 
   /** Has traversals take their links from there. */

@@ -49,7 +49,7 @@ final class Scene {
   final SimClient client;
   final SimBranch main;
 
-  private Scene(SimCluster cluster, SimClient client) {
+  Scene(SimCluster cluster, SimClient client) {
     this.cluster = cluster;
     this.client = client;
     world = cluster.world();

@@ -7,7 +7,6 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -28,6 +27,8 @@ import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Works out how long nodes that were named as lost may still hold a {@link CommitLease}. It lives
@@ -36,14 +37,25 @@ import org.jspecify.annotations.Nullable;
  * <p>A row in the catalog stops the renewal. Each absent node gets one, so its lease has usually
  * run out before an operator comes. A node that reaches the catalog again removes its row, and a
  * revival that was waiting for it then begins anew.
+ *
+ * <p>A node whose row stays is given up, so that collection goes on without it. See
+ * journal/design/dead-nodes.md.
  */
 public final class LeaseStops {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaseStops.class);
+
   /** By peer address. */
   public static final CatalogTable<LeaseStop> TABLE =
       new CatalogTable<>("lease-stop", LeaseStop.parser());
 
   /** Within an era, the cluster's clock gains up to half a percent, and takes steps of a second. */
   private static final long WAIT_MILLIS = CommitLease.MILLIS + 10_000;
+
+  /** No node is given up before its row is so old, and then only if no process is there. */
+  public static final long GIVE_UP_MILLIS_MIN = 150_000;
+
+  /** For one that may only be cut off. It has taken no commits for five minutes by then. */
+  private static final long GIVE_UP_MILLIS_MAX = 900_000;
 
   private static final long PERIOD_MILLIS = 10_000;
   private static final long PROBE_MILLIS = 1000;
@@ -65,6 +77,38 @@ public final class LeaseStops {
 
   public void register(Duties duties) {
     duties.every(PERIOD_MILLIS, () -> stop(absentNodes(), lane.deadline(PERIOD_MILLIS)));
+    duties.every(PERIOD_MILLIS, this::giveUpAbsent);
+  }
+
+  /** Whether the collector may pass the node over. The view must be a current one. */
+  public static boolean isGivenUp(CatalogView view, String node) {
+    return view.get(TABLE, node) instanceof LeaseStop stop && stop.getGivenUp();
+  }
+
+  /** A node of an earlier release would remove its row, and keep its transactions. */
+  private void giveUpAbsent() {
+    CatalogView view = catalog.view();
+    List<String> due =
+        absentNodes().stream()
+            .filter(node -> !isGivenUp(view, node) && ageMillis(view, node) >= GIVE_UP_MILLIS_MIN)
+            .toList();
+    if (due.isEmpty() || !ClusterVersion.isInForce(ClusterVersion.SINCE_0_6_0, view)) {
+      return;
+    }
+    Set<String> running = mayRun(due);
+    for (String node : due) {
+      if ((!running.contains(node) || ageMillis(view, node) >= GIVE_UP_MILLIS_MAX)
+          && view.get(TABLE, node) instanceof LeaseStop stop) {
+        LOG.warn("Collection goes on without {}, whose transactions are given up", node);
+        catalog.change(
+            lane.deadline(PERIOD_MILLIS),
+            update -> {
+              if (update.get(TABLE, node) instanceof LeaseStop now && now.equals(stop)) {
+                update.put(TABLE, node, stop.toBuilder().setGivenUp(true).build());
+              }
+            });
+      }
+    }
   }
 
   private List<String> absentNodes() {
@@ -95,10 +139,11 @@ public final class LeaseStops {
     catalog.change(
         deadline,
         update -> {
-          LeaseStop now = LeaseStop.newBuilder().setEra(clock.era()).setStamp(clock.now()).build();
+          LeaseStop.Builder now = LeaseStop.newBuilder().setEra(clock.era()).setStamp(clock.now());
           nodes.stream()
               .filter(node -> update.get(TABLE, node) != null && !isStamped(update, node))
-              .forEach(node -> update.put(TABLE, node, now));
+              .forEach(
+                  node -> update.put(TABLE, node, now.setGivenUp(isGivenUp(update, node)).build()));
         });
   }
 
@@ -109,15 +154,21 @@ public final class LeaseStops {
   }
 
   private long millisLeft(CatalogView view, String node) {
+    return Math.max(0, WAIT_MILLIS - ageMillis(view, node));
+  }
+
+  private long ageMillis(CatalogView view, String node) {
     return isStamped(view, node) && view.get(TABLE, node) instanceof LeaseStop stop
-        ? Math.max(0, WAIT_MILLIS - (clock.now() - stop.getStamp()) / Stamps.MILLISECOND)
-        : WAIT_MILLIS;
+        ? (clock.now() - stop.getStamp()) / Stamps.MILLISECOND
+        : 0;
   }
 
   void requireUnchanged(Catalog.Update update, CatalogView view, Collection<String> nodes) {
     for (String node : areInForce() ? nodes : List.<String>of()) {
       if (!(view.get(TABLE, node) instanceof LeaseStop stop
-          && Objects.equals(stop, update.get(TABLE, node)))) {
+          && update.get(TABLE, node) instanceof LeaseStop now
+          && now.getEra() == stop.getEra()
+          && now.getStamp() == stop.getStamp())) {
         throw UNAVAILABLE.because(node + " has reached the catalog meanwhile; try again");
       }
     }

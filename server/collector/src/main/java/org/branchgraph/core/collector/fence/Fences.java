@@ -13,7 +13,9 @@ import java.util.TreeMap;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.cluster.recovery.LeaseStops;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Batcher;
 import org.branchgraph.core.runtime.Clock;
@@ -174,8 +176,11 @@ public final class Fences {
 
   /** A node that joins or comes back says so first, and then begins no transaction in the past. */
   private Collection<String> nodesWithClients() {
-    Map<String, NodeRow> nodes = catalog.view().rows(CatalogTable.NODES, "");
-    return Maps.filterValues(nodes, node -> !node.getStopped()).keySet();
+    CatalogView view = catalog.view();
+    return Maps.filterValues(
+            view.rows(CatalogTable.NODES, ""),
+            node -> !node.getStopped() && !LeaseStops.isGivenUp(view, node.getAddress()))
+        .keySet();
   }
 
   private long silentMillis(String node, long nanos) {

@@ -21,6 +21,12 @@ public final class SnapshotFloor {
     fence = Math.max(stamp(), stamp);
   }
 
+  /** For a node that the collector has passed over, and so is as ignorant as after a restart. */
+  public void startAgain() {
+    fence = stamp();
+    startedAt = Long.MAX_VALUE;
+  }
+
   /** A stamp from after the node's start; {@code Long.MAX_VALUE} until it knows the time. */
   public long startedAt() {
     if (startedAt == Long.MAX_VALUE && clock.isAgreed()) {
