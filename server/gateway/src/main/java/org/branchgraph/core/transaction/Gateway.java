@@ -9,6 +9,7 @@ import org.branchgraph.core.runtime.LaneShares;
 import org.branchgraph.core.runtime.RecentUsers;
 import org.branchgraph.core.shard.route.Outcomes;
 import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.shard.witness.MarkReader;
 import org.branchgraph.core.transaction.commit.AddWindows;
 import org.branchgraph.core.transaction.commit.Committer;
 import org.branchgraph.core.transaction.commit.PrepareWithdrawals;
@@ -61,7 +62,9 @@ public final class Gateway {
 
     MirrorChecks mirrors = new MirrorChecks(rpc, router, catalog, clock);
     reader = new ViewReader(rpc, router, cache, heap, mirrors);
-    views = new Views(router, catalog, clock, new Liveness(rpc, catalog, clock, reader), mirrors);
+    MarkReader witnesses = new MarkReader(rpc, catalog);
+    Liveness liveness = new Liveness(rpc, catalog, clock, reader);
+    views = new Views(router, catalog, clock, liveness, mirrors, witnesses);
     Outcomes outcomes = new Outcomes(router);
     Fallbacks fallbacks = new Fallbacks(rpc, router, catalog);
     ShardWindows shardWindows = new ShardWindows(router);
@@ -79,7 +82,7 @@ public final class Gateway {
                 router,
                 fallbacks,
                 new RollCall(fallbacks, clock),
-                new LeaderClocks(router),
+                new LeaderClocks(router, witnesses),
                 new Habits()),
             new Committer.Factory(
                 router,

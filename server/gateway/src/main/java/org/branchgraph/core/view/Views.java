@@ -28,6 +28,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.shard.witness.MarkReader;
 import org.branchgraph.core.usage.QuotaCheck;
 import org.jspecify.annotations.Nullable;
 
@@ -47,9 +48,16 @@ public final class Views {
   private final Barriers barriers;
   private final Liveness liveness;
   private final MirrorChecks mirrors;
+  private final MarkReader witnesses;
 
   public Views(
-      Router router, Catalog catalog, Clock clock, Liveness liveness, MirrorChecks mirrors) {
+      Router router,
+      Catalog catalog,
+      Clock clock,
+      Liveness liveness,
+      MirrorChecks mirrors,
+      MarkReader witnesses) {
+    this.witnesses = witnesses;
     this.mirrors = mirrors;
     this.liveness = liveness;
     this.catalog = catalog;
@@ -164,6 +172,13 @@ public final class Views {
     }
     clock.requireAgreed();
     return View.of(catalog.view(), branch, barriers.pass(branch, false, deadline));
+  }
+
+  /** At or above every commit acknowledged before this call. Later ones may still fall below it. */
+  public long aboveAcknowledged(Branch branch, Deadline deadline) {
+    return witnesses
+        .read(branch.getId(), deadline)
+        .orElseGet(() -> latest(branch, deadline).stamp());
   }
 
   /** As {@link #latest}, but gives way to the branch's commits when many ask. */

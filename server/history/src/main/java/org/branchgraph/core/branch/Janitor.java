@@ -22,6 +22,7 @@ import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.route.LayerStates;
 import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.shard.witness.PanelKeeper;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +59,7 @@ public final class Janitor {
     duties.every(PERIOD_MILLIS, this::tellShards);
     duties.every(RECEIPTS_PERIOD_MILLIS, this::discardReceipts);
     duties.every(RECEIPTS_PERIOD_MILLIS, this::discardQuotas);
+    duties.every(PanelKeeper.PERIOD_MILLIS, new PanelKeeper(catalog, router)::round);
   }
 
   private void expire() {
@@ -123,7 +125,7 @@ public final class Janitor {
         Maps.filterValues(quotas, quota -> !Packing.isHeld(view, quota, now)).entrySet(),
         (update, seen) -> {
           // Unguarded, or churning forks would keep it from ending. A lost quota costs little.
-          if (seen.getValue().equals(update.unguarded().get(Packing.QUOTAS, seen.getKey()))) {
+          if (Objects.equals(seen.getValue(), update.unguarded().get(Packing.QUOTAS, seen.getKey()))) {
             update.remove(Packing.QUOTAS, seen.getKey());
           }
         });

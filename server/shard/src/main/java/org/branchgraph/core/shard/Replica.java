@@ -49,6 +49,7 @@ import org.branchgraph.core.shard.state.Locks;
 import org.branchgraph.core.shard.state.MetaKeys;
 import org.branchgraph.core.shard.state.ReadWriteSet;
 import org.branchgraph.core.shard.state.ShardState;
+import org.branchgraph.core.shard.witness.Notices;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
@@ -71,6 +72,7 @@ public final class Replica implements StateMachine {
   private final AnswerCache answers;
   private final Headroom headroom;
   private final LongConsumer tokenCheck;
+  private final Notices notices;
   private final EraCheck eraCheck;
   private final TypeIndex types;
   private final Watches watches;
@@ -112,7 +114,8 @@ public final class Replica implements StateMachine {
       Headroom headroom,
       ClusterVersion spoken,
       EraCheck eraCheck,
-      LongConsumer tokenCheck) {
+      LongConsumer tokenCheck,
+      Notices notices) {
     this.id = id;
     this.lane = lane;
     this.store = store;
@@ -120,6 +123,7 @@ public final class Replica implements StateMachine {
     this.listener = listener;
     this.headroom = headroom;
     this.tokenCheck = tokenCheck;
+    this.notices = notices;
     this.eraCheck = eraCheck;
     openedNanos = lane.nanos();
     rows = new ReplicaRows(this, lane, store, cache, past);
@@ -455,7 +459,9 @@ public final class Replica implements StateMachine {
     electedFor = 0;
     locks.forgetDecisions();
     Proposer proposer = new Proposer(lane, clock, log(), state, eraCheck, term, ceiling);
-    leader = new ShardLeader(this, lane, records, locks, watches, headroom, tokenCheck, proposer);
+    leader =
+        new ShardLeader(
+            this, lane, records, locks, watches, headroom, tokenCheck, notices, proposer);
     lane.execute(elected);
   }
 

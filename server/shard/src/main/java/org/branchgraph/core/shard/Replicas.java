@@ -34,6 +34,7 @@ import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.shard.state.LayerHolds;
 import org.branchgraph.core.shard.state.ReadWriteSet;
 import org.branchgraph.core.shard.state.ShardState;
+import org.branchgraph.core.shard.witness.Notices;
 import org.branchgraph.core.store.Store;
 
 /** The replicas on one lane, and the calls that they serve. */
@@ -59,6 +60,7 @@ public final class Replicas {
   private final ClusterVersion spoken;
   private final PrepareRecovery recovery;
   private final IdChecks idChecks;
+  private final Notices notices;
   private final BooleanSupplier folderMayBeOld;
   private LongConsumer tokenCheck = token -> {};
 
@@ -88,6 +90,7 @@ public final class Replicas {
     Outcomes outcomes = new Outcomes(router);
     recovery = new PrepareRecovery(rpc, clock, outcomes);
     idChecks = new IdChecks(rpc.lane(), outcomes);
+    notices = new Notices(rpc, router::map);
     serve();
     Bundles.serve(rpc);
     rpc.lane().every(PrepareRecovery.PERIOD_MILLIS, () -> recovery.inspect(all()));
@@ -210,7 +213,8 @@ public final class Replicas {
             headroom,
             spoken,
             new EraCheck(router::map, clock, folderMayBeOld.getAsBoolean()),
-            token -> tokenCheck.accept(token));
+            token -> tokenCheck.accept(token),
+            notices);
     replica.start(opener, () -> recovery.recoverOverdue(List.of(replica)));
     replicas.put(shard, replica);
     return replica;

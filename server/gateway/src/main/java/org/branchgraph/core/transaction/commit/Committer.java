@@ -73,7 +73,7 @@ public final class Committer {
   private int unanswered;
   private boolean retried;
 
-  /** A stamp that all of the branch's shards have closed since the commit began. */
+  /** A stamp at or above all that was acknowledged before the commit began. */
   private @Nullable Promise<Long> barrier;
 
   /** What all of a lane's commits share. */
@@ -159,7 +159,7 @@ public final class Committer {
     }
     if (barrier == null || barrier.failure() != null) {
       Deadline patience = deadline.halfWithin(BARRIER_MILLIS);
-      barrier = router.lane().spawn(() -> views.latest(branch, patience).stamp());
+      barrier = router.lane().spawn(() -> views.aboveAcknowledged(branch, patience));
     }
     if (!barrier.endsBy(deadline.halfWithin(BARRIER_WAIT_MILLIS + TRIES_PER_BARRIER * tryMillis))) {
       return;

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.branchgraph.core.catalog.Shard;
@@ -17,11 +18,12 @@ import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.StatusRequest;
 import org.branchgraph.core.shard.route.Bundles;
 import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.shard.witness.MarkReader;
 
 /**
- * Finds a stamp at or above every acknowledged commit of a branch, by asking the leaders of all its
- * shards. Unlike a barrier it logs nothing, and does without a shard that is silent, so that one
- * lost shard does not stop the others.
+ * Finds a stamp at or above every acknowledged commit of a branch, by asking its witnesses, or else
+ * the leaders of all its shards. Unlike a barrier it logs nothing, and does without a shard that is
+ * silent, so that one lost shard does not stop the others.
  */
 public final class LeaderClocks {
   /** Enough for a second try, if the first went to a deposed leader. */
@@ -39,12 +41,14 @@ public final class LeaderClocks {
   }
 
   private final Router router;
+  private final MarkReader witnesses;
   private final Bundles bundles;
   private final Map<Integer, Batcher<Done, Reading>> rounds = new HashMap<>();
   private final Set<Integer> overdue = new HashSet<>();
 
-  public LeaderClocks(Router router) {
+  public LeaderClocks(Router router, MarkReader witnesses) {
     this.router = router;
+    this.witnesses = witnesses;
     bundles = new Bundles(router);
   }
 
@@ -61,6 +65,11 @@ public final class LeaderClocks {
 
   private Reading ask(int layer) {
     Deadline patience = router.lane().deadline(ROUND_MILLIS);
+    OptionalLong witnessed = witnesses.read(layer, patience);
+    if (witnessed.isPresent()) {
+      return new Reading(witnessed.getAsLong(), true);
+    }
+    witnesses.request(layer);
     return router.routed(patience, map -> ask(layer, map.shardsOf(layer), patience));
   }
 

@@ -76,6 +76,11 @@ public final class ReadLeases {
     return leader.proposer.now();
   }
 
+  /** Else a later snapshot's stamp could lie below what this read has shown. */
+  public void awaitWitnesses() {
+    leader.awaitWitnesses();
+  }
+
   /** Waits for a lease, and returns a stamp to read at, or 0 if the time is up. */
   public Stamped queue(TurnRequest request) {
     Span span = Span.of(request.getReads().getSpans(0));

@@ -9,8 +9,6 @@ import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +37,6 @@ import org.branchgraph.core.shard.Refusal;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Rewrite;
 import org.branchgraph.core.shard.Split;
-import org.branchgraph.core.shard.Staging;
 import org.branchgraph.core.shard.Stamped;
 import org.branchgraph.core.shard.Writes;
 import org.branchgraph.core.shard.read.ReplicaRecords;
@@ -49,6 +46,8 @@ import org.branchgraph.core.shard.state.Locks;
 import org.branchgraph.core.shard.state.Prepares;
 import org.branchgraph.core.shard.state.ReadWriteSet;
 import org.branchgraph.core.shard.state.ShardState;
+import org.branchgraph.core.shard.witness.Enrolment;
+import org.branchgraph.core.shard.witness.Notices;
 import org.branchgraph.core.store.CacheMiss;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +56,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardLeader {
   private static final long LOCK_WAIT_MILLIS = 2000;
-  private static final long NO_ROOM_PAUSE_MILLIS = 250;
 
   /** A larger commit is likely to miss some row, and would then be checked twice. */
   private static final int POSITIONS_AT_ONCE = 64;
@@ -72,8 +70,8 @@ public final class ShardLeader {
   private final Lane lane;
   private final ReplicaRecords records;
   private final Watches watches;
-  private final Headroom headroom;
   private final LongConsumer tokenCheck;
+  private final Notices notices;
   private final ShardState state;
   private final Locks locks;
 
@@ -83,14 +81,11 @@ public final class ShardLeader {
   /** The layer of each staged commit that is waiting for all others to end. */
   private final Multiset<Integer> closing = HashMultiset.create();
 
-  /** Stages whose end is logged, and perhaps not applied yet. */
-  private final LongSet abandoned = new LongOpenHashSet();
-
+  private final StageCommands stageCommands;
   private final SumLine sumLine;
   private final OutcomeLookups fates;
   private final ForkClosings forkClosings;
   private @Nullable Promise<Done> splitEnded;
-  private boolean draining;
 
   public ShardLeader(
       Replica replica,
@@ -100,18 +95,20 @@ public final class ShardLeader {
       Watches watches,
       Headroom headroom,
       LongConsumer tokenCheck,
+      Notices notices,
       Proposer proposer) {
     this.replica = replica;
     this.lane = lane;
     this.records = records;
     this.locks = locks;
     this.watches = watches;
-    this.headroom = headroom;
     this.tokenCheck = tokenCheck;
+    this.notices = notices;
     this.proposer = proposer;
     state = records.state();
     lockManager = new LockManager(lane, locks, proposer);
     sumLine = new SumLine(lane, records, locks, this);
+    stageCommands = new StageCommands(replica, headroom, this);
     fates = new OutcomeLookups(replica, lane, state, this);
     forkClosings = new ForkClosings(replica, lane, state, this);
   }
@@ -250,6 +247,8 @@ public final class ShardLeader {
       preparing.put(CommitAttempt.of(request), stamp);
     }
     replica.load().noteCommit(readWriteSet);
+    // The witnesses hear of the stamp while the entry is on its way.
+    notices.tell(state.progress(), stamp);
     Promise<Stamped> result = new Promise<>();
     proposer
         .append(command(request, stamp, sums))
@@ -261,7 +260,7 @@ public final class ShardLeader {
               }
               Failure failure = applied.failure();
               if (failure == null) {
-                result.complete(Stamped.newBuilder().setStamp(stamp).build());
+                acknowledge(stamp, result);
               } else {
                 result.fail(failure);
               }
@@ -271,6 +270,26 @@ public final class ShardLeader {
       proposer.hurry();
     }
     return result;
+  }
+
+  private void acknowledge(long stamp, Promise<Stamped> result) {
+    Stamped reply = Stamped.newBuilder().setStamp(stamp).build();
+    if (notices.tell(state.progress(), stamp) instanceof Promise<Done> told) {
+      told.onDone(unused -> result.complete(reply));
+    } else {
+      result.complete(reply);
+    }
+  }
+
+  /** Comes before any other answer that shows what has been committed. */
+  public void awaitWitnesses() {
+    awaitWitnesses(replica.lastCommit());
+  }
+
+  private void awaitWitnesses(long stamp) {
+    if (notices.tell(state.progress(), stamp) instanceof Promise<Done> told) {
+      told.await();
+    }
   }
 
   /** Throws unless its reads hold. Null if nothing pending could change that, or its checks. */
@@ -287,10 +306,8 @@ public final class ShardLeader {
     boolean closes = request.getStage() != 0;
     if (!closes && closing.contains(request.getLayer())) {
       throw LOCKED.because("a large commit is ahead of this one");
-    } else if (closes && abandoned.contains(request.getStage())) {
-      throw CONFLICT.because("the commit was given up");
     } else if (closes) {
-      state.stages.requireOpen(request.getStage(), proposer.now());
+      stageCommands.requireOpen(request.getStage());
     }
     requireWelcome(request);
     validation.requireReadsHold();
@@ -337,6 +354,7 @@ public final class ShardLeader {
       throw IdChecks.reused();
     }
     proposer.requireRoom();
+    notices.requireInReach(state.progress());
     if (request.getParticipantsCount() > 0
         && state.prepares.all().size() + preparing.size() >= PREPARES_MAX) {
       throw Failure.Kind.OVERLOADED.because(
@@ -407,7 +425,11 @@ public final class ShardLeader {
       awaitSplit();
       replica.requireHolds(refusal.getAnchor());
     }
-    return fates.after(refusal).await();
+    Fate fate = fates.after(refusal).await();
+    if (fate.hasCommitted() || fate.getPreparedCount() > 0) {
+      awaitWitnesses();
+    }
+    return fate;
   }
 
   public void adminCommand(AdminCommand adminCommand) {
@@ -431,50 +453,30 @@ public final class ShardLeader {
         log(
             AdminCommand.newBuilder()
                 .setLayer(adminCommand.getLayer().toBuilder().setSince(proposer.now())));
+        if (adminCommand.getLayer().hasHold()) {
+          // A large merge commits at a stamp that a barrier has closed.
+          awaitWitnesses(state.progress().getClosed());
+        }
       }
       case SPLIT -> split(adminCommand.getSplit().getChild());
-      case STAGING -> stage(adminCommand.getStaging());
+      case STAGING -> stageCommands.stage(adminCommand.getStaging());
+      case ENROLMENT -> enrol(adminCommand.getEnrolment());
       case HORIZON, DRAIN, VERSION -> log(adminCommand.toBuilder());
       case KIND_NOT_SET -> throw UNAVAILABLE.because("this node does not know that command");
     }
   }
 
-  private void stage(Staging staging) {
-    proposer.requireRoom();
-    if (staging.getAbandon()) {
-      abandoned.add(staging.getId());
+  private void enrol(Enrolment enrolment) {
+    if (!enrolment.equals(state.progress().getEnrolment())) {
+      log(AdminCommand.newBuilder().setEnrolment(enrolment));
     }
-    log(AdminCommand.newBuilder().setStaging(staging));
-    if (staging.getAbandon()) {
-      abandoned.remove(staging.getId());
-      return;
+    if (!enrolment.equals(state.progress().getEnrolment())) {
+      throw CONFLICT.because("shard " + replica.id() + " has later witnesses");
     }
-    state.stages.requireOpen(staging.getId(), proposer.now());
   }
 
-  /** Keeps committed stages draining, one piece at a time so that commits get in between. */
   public void drain() {
-    if (draining || state.stages.committed(0).isEmpty()) {
-      return;
-    }
-    draining = true;
-    if (headroom.admitsDrain(replica.log(), state.stages::nextPieceBytes)) {
-      proposer
-          .append(
-              Command.newBuilder()
-                  .setAdminCommand(AdminCommand.newBuilder().setDrain(true))
-                  .build())
-          .onDone(done -> resumeDrain(done.failure() == null));
-    } else {
-      lane.schedule(NO_ROOM_PAUSE_MILLIS, () -> resumeDrain(equals(replica.leader())));
-    }
-  }
-
-  private void resumeDrain(boolean leading) {
-    draining = false;
-    if (leading) {
-      drain();
-    }
+    stageCommands.drain();
   }
 
   private void rewrite(Rewrite rewrite) {
@@ -533,7 +535,7 @@ public final class ShardLeader {
     }
   }
 
-  private void log(AdminCommand.Builder adminCommand) {
+  void log(AdminCommand.Builder adminCommand) {
     proposer.append(Command.newBuilder().setAdminCommand(adminCommand).build()).await();
   }
 

@@ -165,7 +165,9 @@ public final class ReplicaReads {
     }
     long settled = Math.max(stamp, leases.latest());
     long at = stamp == 0 || request.getStrong().getForward() ? settled : stamp;
-    return read(spec, spans, at, settled, usesRows, leases.tookAny());
+    LayerPages pages = read(spec, spans, at, settled, usesRows, leases.tookAny());
+    leases.awaitWitnesses();
+    return pages;
   }
 
   /**

@@ -108,6 +108,11 @@ public final class Router {
     return peers.peer(node).isSilent();
   }
 
+  /** For calls to nodes, as opposed to shards. */
+  public Rpc rpc() {
+    return rpc;
+  }
+
   public Lane lane() {
     return lane;
   }

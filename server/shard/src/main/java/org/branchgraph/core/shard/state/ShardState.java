@@ -411,6 +411,11 @@ public final class ShardState {
           spoken.requireKnown(adminCommand.getVersion());
           next.setVersion(Math.max(next.getVersion(), adminCommand.getVersion()));
         }
+        case ENROLMENT -> {
+          if (adminCommand.getEnrolment().getSince() >= next.getEnrolment().getSince()) {
+            next.setEnrolment(adminCommand.getEnrolment());
+          }
+        }
         case CLOSE -> {}
         case KIND_NOT_SET -> throw ofLaterRelease();
       }
