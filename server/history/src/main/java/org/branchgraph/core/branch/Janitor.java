@@ -125,7 +125,8 @@ public final class Janitor {
         Maps.filterValues(quotas, quota -> !Packing.isHeld(view, quota, now)).entrySet(),
         (update, seen) -> {
           // Unguarded, or churning forks would keep it from ending. A lost quota costs little.
-          if (Objects.equals(seen.getValue(), update.unguarded().get(Packing.QUOTAS, seen.getKey()))) {
+          if (Objects.equals(
+              seen.getValue(), update.unguarded().get(Packing.QUOTAS, seen.getKey()))) {
             update.remove(Packing.QUOTAS, seen.getKey());
           }
         });

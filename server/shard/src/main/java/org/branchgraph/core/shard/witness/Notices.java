@@ -1,8 +1,8 @@
 package org.branchgraph.core.shard.witness;
 
-import java.util.Objects;
 import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.net.Rpc;
