@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
 import org.branchgraph.core.log.Member;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.raft.format.Beat;
 import org.branchgraph.raft.format.Envelope;
 import org.branchgraph.raft.format.Support;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class FollowedCohort implements Cohort {
   /** One beat is missed. The members wake in good time for their elections. */
   private static final long SILENCE_NANOS_MAX = 375_000_000;
+
+  /** A successor waits this out, so no more is reported. A read beyond it wakes its group. */
+  private static final long CEILING_LEAD = 200 * Stamps.MILLISECOND;
 
   private final long id;
   private final Lane lane;
@@ -85,8 +90,10 @@ final class FollowedCohort implements Cohort {
       List.copyOf(members).forEach(GroupMember::unquiesce);
       return false;
     }
-    recipient.keepCeilingAhead();
-    reported = own.durable();
+    if (recipient.clock() instanceof Clock clock) {
+      own.keepAhead(clock, lane);
+      reported = Math.max(reported, Math.min(own.durable(), clock.now() + CEILING_LEAD));
+    }
     Support.Builder support =
         Support.newBuilder()
             .setCohort(id)
@@ -111,6 +118,8 @@ final class FollowedCohort implements Cohort {
         refused.add(seat.getGroup());
       }
     }
-    recipient.keepCeilingAhead();
+    if (recipient.clock() instanceof Clock clock) {
+      own.keepAhead(clock, lane);
+    }
   }
 }

@@ -1,11 +1,14 @@
 package org.branchgraph.raft;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.raft.format.Envelope;
 import org.jspecify.annotations.Nullable;
@@ -30,12 +33,16 @@ final class LaneDriver {
 
   private static final long STORE_POLL_MILLIS = 2;
 
+  private record Echo(String node, Envelope envelope) {}
+
   private final Lane lane;
+  private final Queue<Echo> echoes = new ConcurrentLinkedQueue<>();
   private final MemberHost host;
   private final Post post;
   private final Wires wires;
   private final Cohorts cohorts;
   private final Lateness lateness = new Lateness();
+  private final Map<String, FailureDetector> detectors = new HashMap<>();
   private final Map<Integer, GroupMember> members = new LinkedHashMap<>();
 
   /** Those that are not quiesced. */
@@ -84,6 +91,10 @@ final class LaneDriver {
     return lateness;
   }
 
+  FailureDetector detectorOf(String node) {
+    return detectors.computeIfAbsent(node, unused -> new FailureDetector(lane));
+  }
+
   Cohorts cohorts() {
     return cohorts;
   }
@@ -127,6 +138,12 @@ final class LaneDriver {
       post.add(node, envelope, urgent);
       turnSoon();
     }
+  }
+
+  /** Answers a probe ahead of the lane's backlog, which is no silence. Any thread may call. */
+  void sendFirst(String node, Envelope echo) {
+    echoes.add(new Echo(node, echo));
+    lane.execute(() -> {});
   }
 
   /** Any thread may call. */
@@ -217,6 +234,11 @@ final class LaneDriver {
    * must not overtake like this, or members would miss messages that are still in the queue.
    */
   private void giveSignOfLife() {
+    for (Echo echo = echoes.poll(); echo != null; echo = echoes.poll()) {
+      if (!host.alarm().silenced()) {
+        wires.pulse().send(echo.node(), Packet.encode(List.of(echo.envelope())));
+      }
+    }
     long now = lane.nanos();
     if (now - signOfLifeNanos >= OVERDUE_NANOS && now - heartbeatNanos < BACKLOG_NANOS_MAX) {
       signOfLifeNanos = now;

@@ -18,9 +18,13 @@ record PeerInbox(
     for (Envelope envelope : Packet.decode(frame)) {
       GroupMember member = members.get(envelope.getGroup());
       if (member != null && member.self().getIncarnation() == envelope.getTo()) {
-        member.driver().execute(() -> member.receive(node, envelope));
+        if (envelope.hasProbe()) {
+          member.driver().sendFirst(node, answerTo(envelope).setEcho(envelope.getProbe()).build());
+        } else {
+          member.driver().execute(() -> member.receive(node, envelope));
+        }
       } else if (envelope.hasGreeting()) {
-        absences.add(absenceFor(envelope).build());
+        absences.add(answerTo(envelope).setAbsent(Signal.getDefaultInstance()).build());
       }
     }
 
@@ -29,12 +33,11 @@ record PeerInbox(
     }
   }
 
-  private Envelope.Builder absenceFor(Envelope greeting) {
+  private Envelope.Builder answerTo(Envelope question) {
     return Envelope.newBuilder()
-        .setGroup(greeting.getGroup())
-        .setFrom(greeting.getTo())
-        .setTo(greeting.getFrom())
-        .setAbsent(Signal.getDefaultInstance());
+        .setGroup(question.getGroup())
+        .setFrom(question.getTo())
+        .setTo(question.getFrom());
   }
 
   @Override

@@ -77,6 +77,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public void doubtLeader() {
+    member.takeover().doubt();
+  }
+
+  @Override
   public boolean quiesce(Runnable ended) {
     return !changing && member.proposals() != null && member.quiesceLeading(ended);
   }

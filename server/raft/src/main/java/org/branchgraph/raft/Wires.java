@@ -14,7 +14,8 @@ import org.branchgraph.raft.format.Envelope;
 public record Wires(Network log, Network pulse, Network bulk) {
   Network carrying(Envelope envelope) {
     Message message = envelope.getMessage();
-    if (message.hasAppend() || message.hasAppendReply()) {
+    // Doubts open the connection on which a successor will send its first entry.
+    if (message.hasAppend() || message.hasAppendReply() || envelope.hasDoubt()) {
       return log;
     }
     return envelope.hasFetch() || envelope.hasChunk() ? bulk : pulse;

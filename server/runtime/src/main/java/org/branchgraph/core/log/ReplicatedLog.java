@@ -29,6 +29,9 @@ public interface ReplicatedLog {
    */
   Promise<Done> confirmLead();
 
+  /** A caller misses the leader. If it does not answer this member either, another is elected. */
+  void doubtLeader();
+
   /**
    * Lets the group quiesce, if this member leads and every voter has all its proposals. Its closed
    * stamp and its ceiling then move on without entries. Anything else that the group has to do ends

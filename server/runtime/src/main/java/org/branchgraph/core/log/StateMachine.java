@@ -21,6 +21,11 @@ public interface StateMachine {
     return null;
   }
 
+  /** Whether all members answer probes, so that a silent leader is replaced before its timeout. */
+  default boolean probesLeader() {
+    return false;
+  }
+
   /** Applies a committed entry. Indexes rise, with gaps. */
   void apply(long index, ByteString entry);
 

@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.branchgraph.api.CommitId;
@@ -61,7 +62,7 @@ import org.jspecify.annotations.Nullable;
 public final class Replica implements StateMachine {
   private static final long REPLAY_MILLIS = 4000;
   private static final long LAST_ENTRY_MILLIS = 200;
-  private static final long START_POLL_MILLIS = 10;
+  private static final long START_POLL_MILLIS = 2;
   private static final long SHORT_SEARCH_MAX = 30 * Stamps.SECOND;
 
   private final Lane lane;
@@ -98,6 +99,7 @@ public final class Replica implements StateMachine {
 
   private final long openedNanos;
   private Runnable elected = () -> {};
+  private Consumer<@Nullable String> followed = node -> {};
   private int restores;
 
   private final StampLeads leads = new StampLeads();
@@ -179,7 +181,8 @@ public final class Replica implements StateMachine {
     return shards;
   }
 
-  void start(Function<Replica, ReplicatedLog> opener, Runnable whenElected) {
+  void start(Function<Replica, ReplicatedLog> opener, Runnable whenElected, Consumer<@Nullable String> whenFollowing) {
+    followed = whenFollowing;
     elected = whenElected;
     log = opener.apply(this);
   }
@@ -414,6 +417,11 @@ public final class Replica implements StateMachine {
   }
 
   @Override
+  public boolean probesLeader() {
+    return state.progress().getVersion() >= ClusterVersion.SINCE_0_6_0;
+  }
+
+  @Override
   public List<Member> founders() {
     return shard().getMembersList();
   }
@@ -471,6 +479,7 @@ public final class Replica implements StateMachine {
     leader = null;
     electedFor = 0;
     leadingNode = node;
+    followed.accept(node);
     if (former != null) {
       former.proposer.end();
     }

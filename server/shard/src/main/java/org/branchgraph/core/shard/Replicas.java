@@ -215,7 +215,13 @@ public final class Replicas {
             new EraCheck(router::map, clock, folderMayBeOld.getAsBoolean()),
             token -> tokenCheck.accept(token),
             notices);
-    replica.start(opener, () -> recovery.recoverOverdue(List.of(replica)));
+    replica.start(
+        opener,
+        () -> {
+          router.noteLeader(shard, rpc.self());
+          recovery.recoverOverdue(List.of(replica));
+        },
+        leader -> router.noteLeader(shard, leader));
     replicas.put(shard, replica);
     return replica;
   }

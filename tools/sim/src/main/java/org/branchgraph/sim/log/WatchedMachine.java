@@ -28,6 +28,11 @@ record WatchedMachine(StateMachine machine, GroupHistory history) implements Sta
   }
 
   @Override
+  public boolean probesLeader() {
+    return machine.probesLeader();
+  }
+
+  @Override
   public List<Member> founders() {
     return machine.founders();
   }

@@ -41,15 +41,14 @@ public final class Proposer {
   /** A replica that restarts knows only the closed stamp of the last entry. */
   private static final long QUIESCED_MILLIS_MAX = 60_000;
 
-  /** Long enough to reach the next idle entry, and about what a failover takes anyway. */
-  private static final long CEILING_LEAD = 1500 * Stamps.MILLISECOND;
+  /** A successor waits this out. A read beyond the ceiling waits for an entry instead. */
+  private static final long CEILING_LEAD_MILLIS_MAX = 200;
 
-  /**
-   * A busy shard's entry is mostly soon followed by another, and a successor must wait this out.
-   */
-  private static final long BUSY_CEILING_LEAD = 250 * Stamps.MILLISECOND;
+  /** About what a takeover takes anyway. */
+  private static final long CEILING_LEAD_MILLIS_MIN = 45;
 
-  private static final long CEILING_LEAD_MIN = 100 * Stamps.MILLISECOND;
+  /** The ceiling reaches so many usual gaps between entries ahead. */
+  private static final int GAPS_PER_CEILING = 4;
 
   /** A ceiling further ahead shows that a clock is wrong, and waiting for it would not end. */
   private static final long START_WAIT_MAX = 3 * Stamps.SECOND;
@@ -112,8 +111,8 @@ public final class Proposer {
 
   private long ceiling;
 
-  /** Until then the shard counts as busy, also for entries without commands, such as a fork's. */
-  private long busyUntil;
+  /** It starts low, since a shard that has just been taken over may well be busy. */
+  private long usualGapNanos;
 
   /** How many handovers and splits are under way. */
   private int yields;
@@ -458,6 +457,13 @@ public final class Proposer {
     return !ended && entryWanted && inFlight.size() < ReplicatedLog.PROPOSALS_IN_FLIGHT_MAX;
   }
 
+  private long nextCeilingLead() {
+    long gapNanos = Math.min(millisSinceEntry(), CEILING_LEAD_MILLIS_MAX / 2) * 1_000_000;
+    usualGapNanos += (gapNanos - usualGapNanos) / 8;
+    long millis = GAPS_PER_CEILING * usualGapNanos / 1_000_000;
+    return Math.clamp(millis, CEILING_LEAD_MILLIS_MIN, CEILING_LEAD_MILLIS_MAX) * Stamps.MILLISECOND;
+  }
+
   private void flush() {
     if (!mayFlush()) {
       return;
@@ -476,9 +482,7 @@ public final class Proposer {
     // A stamp of its own, so that no two entries share a key in the journal.
     long closed = issue(0);
     long now = wall.now();
-    busyUntil = open.getCommandsCount() > 0 ? now + CEILING_LEAD : busyUntil;
-    long lead = now < busyUntil ? BUSY_CEILING_LEAD : CEILING_LEAD;
-    ceiling = Math.max(ceiling, Math.max(now + lead, closed + CEILING_LEAD_MIN));
+    ceiling = Math.max(ceiling, Math.max(now, closed) + nextCeilingLead());
     ceilingWithdrawn |= yields > 0;
     Entry entry =
         open.setClosed(closed)

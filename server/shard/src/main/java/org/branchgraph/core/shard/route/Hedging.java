@@ -22,7 +22,7 @@ public final class Hedging {
   private static final int CREDIT_MAX = 100 * CALLS_PER_HEDGE;
 
   private final Lane lane;
-  private Promise<Done> late = new Promise<>();
+  private Timer timer = new Timer();
   private long lateAtMillis = Long.MIN_VALUE;
   private long usualNanos;
   private int credit = CREDIT_MAX;
@@ -36,15 +36,20 @@ public final class Hedging {
     long now = Math.floorDiv(lane.nanos(), 1_000_000);
     long ticks = Math.max(TICKS_MIN, TIMES_USUAL * usualNanos / 1_000_000 / TICK_MILLIS);
     long due = (Math.floorDiv(now, TICK_MILLIS) + ticks) * TICK_MILLIS;
-    if (due != lateAtMillis) {
-      Promise<Done> next = new Promise<>();
-      lane.schedule(due - now, () -> next.complete(Done.DONE));
-      late = next;
+    if (due != lateAtMillis || !timer.isNeeded()) {
+      timer = new Timer();
+      lane.schedule(due - now, timer);
       lateAtMillis = due;
     }
     Promise<Done> woken = new Promise<>();
-    reply.onDone(unused -> woken.complete(Done.DONE));
-    woken.follow(late);
+    Timer shared = timer;
+    shared.waiting++;
+    reply.onDone(
+        unused -> {
+          shared.waiting--;
+          woken.complete(Done.DONE);
+        });
+    woken.follow(shared.late);
     return woken;
   }
 
@@ -59,5 +64,21 @@ public final class Hedging {
 
   public void noteHedge() {
     credit -= CALLS_PER_HEDGE;
+  }
+
+  /** It wakes no lane whose calls have all been answered. */
+  private static final class Timer implements Lane.Timeout {
+    final Promise<Done> late = new Promise<>();
+    int waiting;
+
+    @Override
+    public boolean isNeeded() {
+      return waiting > 0;
+    }
+
+    @Override
+    public void run() {
+      late.complete(Done.DONE);
+    }
   }
 }

@@ -45,6 +45,10 @@ public final class LeaderReports {
   }
 
   private static LeaderReport report(int shard, @Nullable Replica replica) {
+    if (replica != null) {
+      // Followers are asked only once the leader has failed to answer, or is unknown.
+      replica.log().doubtLeader();
+    }
     ReplicaStatus status = replica == null ? ReplicaStatus.getDefaultInstance() : replica.status(0);
     return LeaderReport.newBuilder()
         .setShard(shard)

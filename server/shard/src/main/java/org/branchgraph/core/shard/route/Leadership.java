@@ -1,5 +1,6 @@
 package org.branchgraph.core.shard.route;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What a node knows of one shard's leader, and how long it has looked for one. Thread-safe. */
@@ -42,6 +43,18 @@ final class Leadership {
   /** Who has shown a moment ago that it leads. */
   synchronized @Nullable Peer confirmed(long now) {
     return term != 0 && now - heardNanos < Peer.TRUST_NANOS ? likely() : null;
+  }
+
+  synchronized boolean wasHeardAfter(long nanos) {
+    return leader != null && heardNanos - nanos > 0;
+  }
+
+  /** This node's own replica now follows that peer, or nobody. The peer has yet to confirm it. */
+  synchronized void followed(@Nullable Peer peer, long now) {
+    if (!Objects.equals(peer, leader)) {
+      leader = peer;
+      heardNanos = now - Peer.TRUST_NANOS;
+    }
   }
 
   @Nullable Rumour rumour() {

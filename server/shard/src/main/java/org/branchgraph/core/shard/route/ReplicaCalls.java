@@ -26,6 +26,7 @@ final class ReplicaCalls {
   private final LeaderSearch search;
   private final Hedging hedging;
   private final WaitingRoom waiting;
+  private final OverdueCalls overdue;
 
   ReplicaCalls(
       Rpc rpc,
@@ -33,7 +34,9 @@ final class ReplicaCalls {
       Feedback feedback,
       LeaderSearch search,
       Hedging hedging,
-      WaitingRoom waiting) {
+      WaitingRoom waiting,
+      OverdueCalls overdue) {
+    this.overdue = overdue;
     this.rpc = rpc;
     lane = rpc.lane();
     this.members = members;
@@ -167,6 +170,9 @@ final class ReplicaCalls {
       long sentNanos = lane.nanos();
       Deadline oneTry = Router.oneTry(deadline, round, requestBytes);
       Promise<R> reply = sender.send(peer.node, oneTry);
+      if (patience != Patience.POOLED && peer.equals(feedback.leadership(shard).likely())) {
+        overdue.watch(peer, shard, reply);
+      }
       boolean timed =
           !reply.isDone()
               && (patience == Patience.HEDGED || patience == Patience.POOLED)

@@ -71,6 +71,7 @@ public final class Router {
   private final Feedback feedback;
   private final LeaderSearch search;
   private final Hedging hedging;
+  private final OverdueCalls overdue;
   private final ReplicaCalls replicaCalls;
   private final AtomicLong remoteReads = new AtomicLong();
   private IntFunction<@Nullable Replica> replicas = shard -> null;
@@ -90,7 +91,8 @@ public final class Router {
     feedback = new Feedback(lane, peers, members, waiting, unlisted);
     search = new LeaderSearch(rpc, catalog, peers, members, feedback, waiting);
     hedging = new Hedging(lane);
-    replicaCalls = new ReplicaCalls(rpc, members, feedback, search, hedging, waiting);
+    overdue = new OverdueCalls(lane, feedback, search);
+    replicaCalls = new ReplicaCalls(rpc, members, feedback, search, hedging, waiting, overdue);
     LeaderReports.serve(rpc, this::replicaHere);
   }
 
@@ -299,7 +301,19 @@ public final class Router {
     }
     Promise<R> reply = transmit(peer.node, shard, method, request, deadline);
     reply.onDone(done -> feedback.note(peer, shard, done.failure(), sentNanos, deadline));
+    if (!method.equals(ShardCalls.STATUS)) {
+      overdue.watch(peer, shard, reply);
+    }
     return reply;
+  }
+
+  /** This node's replica has a new leader, which may be itself, or has lost the one it had. */
+  public void noteLeader(int shard, @Nullable String node) {
+    Peer peer = node == null ? null : peers.peer(node);
+    feedback.leadership(shard).followed(peer, lane.nanos());
+    if (peer != null && peer.isSelf) {
+      search.ask(peer, shard);
+    }
   }
 
   /** For an answer about several shards: how one of them fared on that node. */
