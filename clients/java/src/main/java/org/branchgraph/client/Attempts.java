@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** One call's way from node to node: where to try next, how long to wait, and when to give up. */
@@ -24,6 +25,11 @@ final class Attempts {
 
   /** A call with so many times as long can afford to give up a node that was only slow. */
   private static final int STALLS_PER_TIMEOUT = 10;
+
+  /** So many partners each get one call in so many. See journal/design/takeover.md. */
+  private static final int STANDBYS = 2;
+
+  private static final int CALLS_PER_STANDBY = 256;
 
   private final Nodes nodes;
 
@@ -81,8 +87,26 @@ final class Attempts {
     }
     if (node.address().equals(hint)) {
       nodes.noteUse(node);
+      return node;
     }
-    return node;
+    Node standby = lane == 0 ? null : lanes.onLane(node.address(), lane);
+    return standby != null && standby.isResponsive() && standby.isHealthy() ? standby : node;
+  }
+
+  /**
+   * As {@link #next}, but now and then a partner of the hinted node. That keeps the connections,
+   * the code and the caches of a successor warm.
+   */
+  Node nextOrStandby(String hint, int lane) {
+    int draw = ThreadLocalRandom.current().nextInt(CALLS_PER_STANDBY);
+    boolean due = draw < STANDBYS && failures == 0 && search == null && !hint.isEmpty();
+    Node partner = due && nodes.knows(hint) ? nodes.healthyPartner(hint, draw) : null;
+    Node standby = partner == null || lane == 0 ? partner : lanes.onLane(partner.address(), lane);
+    if (standby != null && standby.isHealthy() && standby.session().isGreeted()) {
+      startsNow();
+      return standby;
+    }
+    return next(hint, lane);
   }
 
   /** For an attempt that has waited in the client since its node was chosen. */

@@ -27,6 +27,9 @@ abstract class Call {
   /** Whether it leaves a node that says that it is cut off, once it has waited a moment. */
   boolean leavesIfCutOff;
 
+  /** Whether it is so cheap to repeat that it leaves a node that has stalled for a moment. */
+  boolean leavesIfStalled;
+
   /** Whether the node may have received the request. */
   boolean sent;
 

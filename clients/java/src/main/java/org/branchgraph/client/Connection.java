@@ -99,6 +99,11 @@ final class Connection {
     return use(open -> !open.isFull());
   }
 
+  /** Whether a message is on its way, so that silence may be due to a slow line. */
+  boolean isWithinMessage() {
+    return use(SessionSocket::isWithinFrame);
+  }
+
   void send(MessageLite message) {
     use(
         open -> {

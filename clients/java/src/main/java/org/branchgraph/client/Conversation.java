@@ -31,6 +31,9 @@ final class Conversation {
   /** More tries would only add to the load of a cluster that refuses because it is overloaded. */
   private static final int REFUSALS_MAX = 3;
 
+  /** A run that has taken longer would lose more by starting again than by a stall. */
+  private static final long YOUNG = 100_000_000;
+
   final Database database;
   private final Route route;
   private final Begin.Builder begin;
@@ -50,7 +53,8 @@ final class Conversation {
   /** Whether its first request was hurried. A callback that sends a later one cannot tell. */
   private boolean inLoop;
 
-  private volatile long calledAt = System.nanoTime();
+  private final long beganAt = System.nanoTime();
+  private volatile long calledAt = beganAt;
   private volatile long snapshot;
   private volatile long snapshotAgeMillis;
   private volatile boolean snapshotSeen;
@@ -312,6 +316,8 @@ final class Conversation {
       // Having all the time, it would wait that out at a node which can do nothing for it.
       piece.leavesIfCutOff =
           !(whole || observed || request.hasCommit()) && begin.getStrong() && attempts.mayMove();
+      boolean young = rerunnable && !request.hasQuery() && System.nanoTime() - beganAt < YOUNG;
+      piece.leavesIfStalled = (whole || (young && bytes < SMALL_BYTES)) && attempts.mayMove();
       held = null;
       attempts.sentOn(target);
       target.send(piece);
@@ -324,8 +330,12 @@ final class Conversation {
       }
       // Many large transactions on one branch are better spread over the lanes.
       boolean small = edits.size() <= FEW_EDITS;
-      return hint.isEmpty() && small && route.isLight() && !firstEntity().isEmpty()
-          ? attempts.nextInUse().session()
+      if (hint.isEmpty() && small && route.isLight() && !firstEntity().isEmpty()) {
+        return attempts.nextInUse().session();
+      }
+      boolean spare = small && !begin.getStrong() && !operation.hasQuery() && route.isBusyOnOneNode();
+      return spare
+          ? attempts.nextOrStandby(hint, route.lane()).session()
           : attempts.next(hint, small ? route.lane() : 0).session();
     }
 

@@ -229,6 +229,10 @@ final class Node {
     return nodes.hasAlternativeTo(this);
   }
 
+  boolean hasHealthyPartner() {
+    return nodes.healthyPartner(address, 0) != null;
+  }
+
   boolean isWatched() {
     return watchers.get() > 0;
   }

@@ -182,6 +182,18 @@ final class Nodes {
             .orElse(null);
   }
 
+  /** The partner of that node in this place, or the first after it, that is healthy. */
+  @Nullable Node healthyPartner(String address, int from) {
+    List<String> partners = named(address).partners();
+    for (int i = from; i < partners.size() && !closed; i++) {
+      Node partner = usable(partners.get(i));
+      if (partner != null && partner.isHealthy()) {
+        return partner;
+      }
+    }
+    return null;
+  }
+
   /** What the catalog says of a branch's nodes, until the first of them has spoken for itself. */
   void introduce(String address, List<String> partners) {
     Node node = address.isEmpty() ? null : usable(address);
@@ -258,6 +270,10 @@ final class Nodes {
   /** Whether a node other than any one might be asked. */
   boolean hasChoice() {
     return hasSeveral() || !config.pinned();
+  }
+
+  boolean knows(String address) {
+    return byAddress.containsKey(address);
   }
 
   boolean hasSeveral() {

@@ -55,7 +55,7 @@ final class PendingCommit {
     Node node;
     Session session;
     try {
-      node = attempts.next(route.nodeFor(question.getAnchor()));
+      node = attempts.next(route.nodeFor(question.getAnchor()), route.lane());
       session = node.session();
     } catch (BranchgraphException e) {
       stamp.completeExceptionally(e);

@@ -90,6 +90,11 @@ final class Route {
     return rate < RATE_PER_CONNECTION * Math.max(2, leaders.distinct);
   }
 
+  /** Whether one node has enough of this client's work for its successor to be kept warm. */
+  boolean isBusyOnOneNode() {
+    return leaders.nodes.length == 0 && !isLight();
+  }
+
   /**
    * Of a few ids, the one that this client names most, and else the first. Strong transactions take
    * turns at a busy entity, and a turn is shortest for one that runs on the entity's own node.
@@ -124,8 +129,8 @@ final class Route {
 
   void learn(Answer answer, String from) {
     if (!answer.betterNode.isEmpty()) {
+      // The lane stays: a shard mostly has the same on all its nodes.
       hint = answer.betterNode;
-      lane = 0;
     } else if (answer.betterLane != 0) {
       hint = from;
       lane = answer.betterLane;

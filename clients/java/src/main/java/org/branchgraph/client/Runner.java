@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class Runner {
   private static final int RETRIES_MAX = 1000;
   private static final int LOST_NODES_MAX = 3;
+  private static final int STALLS_MAX = 20;
   private static final int EXPIRIES_MAX = 3;
 
   /** The node queues retries fairly, so the first ones gain nothing by waiting. */
@@ -19,6 +20,7 @@ final class Runner {
   private final long timeoutNanos;
   private int retries;
   private int lostNodes;
+  private int stalls;
   private int expiries;
   private boolean wasCutOff;
   private boolean stampOnDemand;
@@ -109,10 +111,11 @@ final class Runner {
         return true;
       }
     }
-    if (error instanceof NodeLostException) {
+    if (error instanceof NodeLostException lost) {
       wasCutOff |= error instanceof CutOffException;
       long waited = System.nanoTime() - transaction.calledAt();
-      return waited < timeoutNanos / 2 && ++lostNodes <= LOST_NODES_MAX;
+      return waited < timeoutNanos / 2
+          && (lost.isStall() ? ++stalls <= STALLS_MAX : ++lostNodes <= LOST_NODES_MAX);
     }
     if (error instanceof ExpiredException) {
       return ++expiries <= EXPIRIES_MAX; // As when a sweep has outrun it.

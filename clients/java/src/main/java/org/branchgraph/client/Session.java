@@ -69,6 +69,7 @@ final class Session implements Connection.Listener {
   private final Queue<Call> outbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean flushDue = new AtomicBoolean();
   private final Backlog backlog;
+  private final StallWatch stalls;
   private final AtomicInteger calls = new AtomicInteger();
   private final Map<Long, Call> awaited = new ConcurrentHashMap<>();
 
@@ -99,6 +100,7 @@ final class Session implements Connection.Listener {
     this.node = node;
     this.loop = loop;
     backlog = new Backlog(System.nanoTime());
+    stalls = new StallWatch(loop, new Stalls());
     connection = new Connection(loop, this);
     connection.open(node.hostAndPort(), node.tls(), node.opening());
     onLoop(this::start);
@@ -139,7 +141,8 @@ final class Session implements Connection.Listener {
    * it.
    */
   boolean isLate() {
-    return greeted && unansweredTicks >= (calmTicks < CALM_TICKS ? SILENT_TICKS : LATE_TICKS);
+    int ticks = calmTicks < CALM_TICKS ? SILENT_TICKS : LATE_TICKS;
+    return stalls.isStalled() || (greeted && unansweredTicks >= ticks);
   }
 
   boolean isSilent() {
@@ -349,6 +352,7 @@ final class Session implements Connection.Listener {
       }
     }
     long waited = shortestWait == Long.MAX_VALUE ? 0 : shortestWait;
+    stalls.heard(now, waited);
     giveTurns(backlog.answered(begun, waited, answers.queuedMillis, calls.get()));
   }
 
@@ -416,6 +420,7 @@ final class Session implements Connection.Listener {
     connection.poll();
     long now = System.nanoTime();
     calmTicks = Math.min(calmTicks + 1, CALM_TICKS);
+    stalls.resume(calls.get() > 0);
     if (pinged) {
       unansweredTicks++;
     } else if (isPingDue(now, isAwaited())) {
@@ -551,6 +556,33 @@ final class Session implements Connection.Listener {
     for (Call call; cause != null && (call = outbox.poll()) != null; ) {
       calls.decrementAndGet();
       fail(call, cause);
+    }
+  }
+
+  private final class Stalls implements StallWatch.Watched {
+    @Override
+    public boolean isWaiting() {
+      connection.poll();
+      return greeted && calls.get() > 0;
+    }
+
+    @Override
+    public boolean couldLeave() {
+      return calmTicks == CALM_TICKS
+          && awaited.values().stream().anyMatch(call -> call.leavesIfStalled)
+          && awaited.values().stream().allMatch(call -> call.bytes <= LARGE_BYTES)
+          && !connection.isWithinMessage()
+          && node.hasHealthyPartner();
+    }
+
+    @Override
+    public void ping() {
+      Session.this.ping();
+    }
+
+    @Override
+    public void leave() {
+      abandon(call -> call.leavesIfStalled, () -> NodeLostException.stalled(node.address()));
     }
   }
 }

@@ -99,6 +99,11 @@ final class SessionSocket {
     return outgoing.hasRemaining();
   }
 
+  /** Whether a frame has partly left, or partly arrived. */
+  boolean isWithinFrame() {
+    return isFull() || incoming.position() > 0 || plain.position() > 0;
+  }
+
   void flush() throws IOException {
     while (isFull() || sealMore()) {
       channel.write(outgoing);
