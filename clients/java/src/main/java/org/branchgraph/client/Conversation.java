@@ -333,7 +333,8 @@ final class Conversation {
       if (hint.isEmpty() && small && route.isLight() && !firstEntity().isEmpty()) {
         return attempts.nextInUse().session();
       }
-      boolean spare = small && !begin.getStrong() && !operation.hasQuery() && route.isBusyOnOneNode();
+      boolean spare =
+          small && !begin.getStrong() && !operation.hasQuery() && route.isBusyOnOneNode();
       return spare
           ? attempts.nextOrStandby(hint, route.lane()).session()
           : attempts.next(hint, small ? route.lane() : 0).session();
@@ -410,18 +411,7 @@ final class Conversation {
     }
 
     private String firstEntity() {
-      if (anchor != null) {
-        return anchor;
-      }
-      return switch (operation.getOperationCase()) {
-        case GET -> {
-          List<String> ids = operation.getGet().getIdsList();
-          yield ids.isEmpty() ? "" : begin.getStrong() ? route.busiest(ids) : ids.get(0);
-        }
-        case LINKS -> operation.getLinks().getId();
-        case TRAVERSE -> operation.getTraverse().getStart();
-        default -> "";
-      };
+      return anchor != null ? anchor : route.firstEntity(operation, begin.getStrong());
     }
 
     /** A commit keeps time back for resolving, and a small first try for another node. */

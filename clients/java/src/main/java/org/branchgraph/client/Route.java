@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.branchgraph.api.IdHash;
+import org.branchgraph.api.RequestOrBuilder;
 import org.branchgraph.api.Stretch;
 
 /** What a client remembers about one branch, whichever {@link Branch} object it is used through. */
@@ -93,6 +94,19 @@ final class Route {
   /** Whether one node has enough of this client's work for its successor to be kept warm. */
   boolean isBusyOnOneNode() {
     return leaders.nodes.length == 0 && !isLight();
+  }
+
+  /** The entity by which a read is routed, or empty. */
+  String firstEntity(RequestOrBuilder operation, boolean strong) {
+      return switch (operation.getOperationCase()) {
+        case GET -> {
+          List<String> ids = operation.getGet().getIdsList();
+          yield ids.isEmpty() ? "" : strong ? busiest(ids) : ids.get(0);
+        }
+        case LINKS -> operation.getLinks().getId();
+        case TRAVERSE -> operation.getTraverse().getStart();
+        default -> "";
+      };
   }
 
   /**

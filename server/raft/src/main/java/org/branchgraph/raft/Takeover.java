@@ -1,5 +1,6 @@
 package org.branchgraph.raft;
 
+import java.util.Objects;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.StateMachine;
 import org.branchgraph.raft.consensus.Raft;
@@ -23,7 +24,7 @@ final class Takeover {
 
   /** Call it once the member has taken a message. */
   void stepped(Member sender) {
-    if (sender.equals(member.leader()) && current() instanceof Following now) {
+    if (Objects.equals(sender, member.leader()) && current() instanceof Following now) {
       now.detector.heard(now);
     }
   }

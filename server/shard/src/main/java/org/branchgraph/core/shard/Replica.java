@@ -181,7 +181,10 @@ public final class Replica implements StateMachine {
     return shards;
   }
 
-  void start(Function<Replica, ReplicatedLog> opener, Runnable whenElected, Consumer<@Nullable String> whenFollowing) {
+  void start(
+      Function<Replica, ReplicatedLog> opener,
+      Runnable whenElected,
+      Consumer<@Nullable String> whenFollowing) {
     followed = whenFollowing;
     elected = whenElected;
     log = opener.apply(this);

@@ -130,7 +130,8 @@ class TakeoverTest {
           Loaded shard = new Loaded(cluster);
           Promise<Done> load = world.start(() -> shard.offer(shard.outsider, 1500));
           world.sleep(1000);
-          assertThat(shard.changesOfLeader(() -> shard.stall(List.of(shard.leader()), 400))).isZero();
+          assertThat(shard.changesOfLeader(() -> shard.stall(List.of(shard.leader()), 400)))
+              .isZero();
           load.await();
         });
   }

@@ -461,7 +461,8 @@ public final class Proposer {
     long gapNanos = Math.min(millisSinceEntry(), CEILING_LEAD_MILLIS_MAX / 2) * 1_000_000;
     usualGapNanos += (gapNanos - usualGapNanos) / 8;
     long millis = GAPS_PER_CEILING * usualGapNanos / 1_000_000;
-    return Math.clamp(millis, CEILING_LEAD_MILLIS_MIN, CEILING_LEAD_MILLIS_MAX) * Stamps.MILLISECOND;
+    return Math.clamp(millis, CEILING_LEAD_MILLIS_MIN, CEILING_LEAD_MILLIS_MAX)
+        * Stamps.MILLISECOND;
   }
 
   private void flush() {
