@@ -98,15 +98,15 @@ final class Route {
 
   /** The entity by which a read is routed, or empty. */
   String firstEntity(RequestOrBuilder operation, boolean strong) {
-      return switch (operation.getOperationCase()) {
-        case GET -> {
-          List<String> ids = operation.getGet().getIdsList();
-          yield ids.isEmpty() ? "" : strong ? busiest(ids) : ids.get(0);
-        }
-        case LINKS -> operation.getLinks().getId();
-        case TRAVERSE -> operation.getTraverse().getStart();
-        default -> "";
-      };
+    return switch (operation.getOperationCase()) {
+      case GET -> {
+        List<String> ids = operation.getGet().getIdsList();
+        yield ids.isEmpty() ? "" : strong ? busiest(ids) : ids.get(0);
+      }
+      case LINKS -> operation.getLinks().getId();
+      case TRAVERSE -> operation.getTraverse().getStart();
+      default -> "";
+    };
   }
 
   /**
