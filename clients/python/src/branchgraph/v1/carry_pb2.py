@@ -15,7 +15,7 @@ from branchgraph.v1 import compare_pb2 as branchgraph_dot_v1_dot_compare__pb2
 from branchgraph.v1 import sync_pb2 as branchgraph_dot_v1_dot_sync__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1a\x62ranchgraph/v1/carry.proto\x12\x0e\x62ranchgraph.v1\x1a\x1c\x62ranchgraph/v1/compare.proto\x1a\x19\x62ranchgraph/v1/sync.proto\"9\n\rPartnerAccess\x12\r\n\x05nodes\x18\x01 \x03(\t\x12\r\n\x05token\x18\x02 \x01(\t\x12\n\n\x02\x63\x61\x18\x03 \x01(\t\"\x85\x01\n\x10RepositoryAccess\x12\x10\n\x08location\x18\x01 \x01(\t\x12\x10\n\x08\x65ndpoint\x18\x02 \x01(\t\x12\x0e\n\x06region\x18\x03 \x01(\t\x12\x12\n\naccess_key\x18\x04 \x01(\t\x12\x12\n\nsecret_key\x18\x05 \x01(\t\x12\x15\n\rsession_token\x18\x06 \x01(\t\"\xef\x01\n\x11SendChunksRequest\x12\'\n\x03\x63ut\x18\x01 \x01(\x0b\x32\x1a.branchgraph.v1.CutRequest\x12\x30\n\x07partner\x18\x02 \x01(\x0b\x32\x1d.branchgraph.v1.PartnerAccessH\x00\x12\x36\n\nrepository\x18\x03 \x01(\x0b\x32 .branchgraph.v1.RepositoryAccessH\x00\x12&\n\x06origin\x18\x04 \x01(\x0b\x32\x16.branchgraph.v1.Origin\x12\x10\n\x08pass_key\x18\x05 \x01(\tB\r\n\x0b\x64\x65stination\"\xa5\x01\n\x12\x46\x65tchChunksRequest\x12\x34\n\nrepository\x18\x01 \x01(\x0b\x32 .branchgraph.v1.RepositoryAccess\x12,\n\x06\x63hunks\x18\x02 \x03(\x0b\x32\x1c.branchgraph.v1.CarriedChunk\x12+\n\x05\x61pply\x18\x03 \x01(\x0b\x32\x1c.branchgraph.v1.ApplyRequest\"`\n\x0c\x43\x61rriedChunk\x12\x0f\n\x07records\x18\x01 \x01(\r\x12\r\n\x05\x62ytes\x18\x02 \x01(\r\x12#\n\x04rest\x18\x03 \x01(\x0b\x32\x15.branchgraph.v1.Range\x12\x0b\n\x03key\x18\x04 \x01(\t\"\x9a\x01\n\x07\x43\x61rried\x12\x15\n\x08obstacle\x18\x01 \x01(\tH\x00\x88\x01\x01\x12*\n\x04sent\x18\x02 \x03(\x0b\x32\x1c.branchgraph.v1.CarriedChunk\x12,\n\x07\x61pplied\x18\x03 \x01(\x0b\x32\x1b.branchgraph.v1.ApplyResult\x12\x11\n\tcalls_max\x18\x04 \x01(\rB\x0b\n\t_obstacle2\xa9\x01\n\x07\x43\x61rrier\x12M\n\nSendChunks\x12!.branchgraph.v1.SendChunksRequest\x1a\x17.branchgraph.v1.Carried\"\x03\x90\x02\x02\x12O\n\x0b\x46\x65tchChunks\x12\".branchgraph.v1.FetchChunksRequest\x1a\x17.branchgraph.v1.Carried\"\x03\x90\x02\x02\x42#\n\x13org.branchgraph.apiB\nCarryProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1a\x62ranchgraph/v1/carry.proto\x12\x0e\x62ranchgraph.v1\x1a\x1c\x62ranchgraph/v1/compare.proto\x1a\x19\x62ranchgraph/v1/sync.proto\"9\n\rPartnerAccess\x12\r\n\x05nodes\x18\x01 \x03(\t\x12\r\n\x05token\x18\x02 \x01(\t\x12\n\n\x02\x63\x61\x18\x03 \x01(\t\"\x85\x01\n\x10RepositoryAccess\x12\x10\n\x08location\x18\x01 \x01(\t\x12\x10\n\x08\x65ndpoint\x18\x02 \x01(\t\x12\x0e\n\x06region\x18\x03 \x01(\t\x12\x12\n\naccess_key\x18\x04 \x01(\t\x12\x12\n\nsecret_key\x18\x05 \x01(\t\x12\x15\n\rsession_token\x18\x06 \x01(\t\"\x80\x02\n\x11SendChunksRequest\x12\'\n\x03\x63ut\x18\x01 \x01(\x0b\x32\x1a.branchgraph.v1.CutRequest\x12\x30\n\x07partner\x18\x02 \x01(\x0b\x32\x1d.branchgraph.v1.PartnerAccessH\x00\x12\x36\n\nrepository\x18\x03 \x01(\x0b\x32 .branchgraph.v1.RepositoryAccessH\x00\x12&\n\x06origin\x18\x04 \x01(\x0b\x32\x16.branchgraph.v1.Origin\x12\x10\n\x08pass_key\x18\x05 \x01(\t\x12\x0f\n\x07gateway\x18\x06 \x01(\tB\r\n\x0b\x64\x65stination\"\xa5\x01\n\x12\x46\x65tchChunksRequest\x12\x34\n\nrepository\x18\x01 \x01(\x0b\x32 .branchgraph.v1.RepositoryAccess\x12,\n\x06\x63hunks\x18\x02 \x03(\x0b\x32\x1c.branchgraph.v1.CarriedChunk\x12+\n\x05\x61pply\x18\x03 \x01(\x0b\x32\x1c.branchgraph.v1.ApplyRequest\"`\n\x0c\x43\x61rriedChunk\x12\x0f\n\x07records\x18\x01 \x01(\r\x12\r\n\x05\x62ytes\x18\x02 \x01(\r\x12#\n\x04rest\x18\x03 \x01(\x0b\x32\x15.branchgraph.v1.Range\x12\x0b\n\x03key\x18\x04 \x01(\t\"\xbb\x01\n\x07\x43\x61rried\x12\x15\n\x08obstacle\x18\x01 \x01(\tH\x00\x88\x01\x01\x12*\n\x04sent\x18\x02 \x03(\x0b\x32\x1c.branchgraph.v1.CarriedChunk\x12,\n\x07\x61pplied\x18\x03 \x01(\x0b\x32\x1b.branchgraph.v1.ApplyResult\x12\x11\n\tcalls_max\x18\x04 \x01(\r\x12\x0f\n\x07reached\x18\x05 \x01(\x08\x12\x0e\n\x06leader\x18\x06 \x01(\tB\x0b\n\t_obstacle2\xa9\x01\n\x07\x43\x61rrier\x12M\n\nSendChunks\x12!.branchgraph.v1.SendChunksRequest\x1a\x17.branchgraph.v1.Carried\"\x03\x90\x02\x02\x12O\n\x0b\x46\x65tchChunks\x12\".branchgraph.v1.FetchChunksRequest\x1a\x17.branchgraph.v1.Carried\"\x03\x90\x02\x02\x42#\n\x13org.branchgraph.apiB\nCarryProtoP\x01\x62\x06proto3')
 
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, globals())
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'branchgraph.v1.carry_pb2', globals())
@@ -32,13 +32,13 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   _REPOSITORYACCESS._serialized_start=163
   _REPOSITORYACCESS._serialized_end=296
   _SENDCHUNKSREQUEST._serialized_start=299
-  _SENDCHUNKSREQUEST._serialized_end=538
-  _FETCHCHUNKSREQUEST._serialized_start=541
-  _FETCHCHUNKSREQUEST._serialized_end=706
-  _CARRIEDCHUNK._serialized_start=708
-  _CARRIEDCHUNK._serialized_end=804
-  _CARRIED._serialized_start=807
-  _CARRIED._serialized_end=961
-  _CARRIER._serialized_start=964
-  _CARRIER._serialized_end=1133
+  _SENDCHUNKSREQUEST._serialized_end=555
+  _FETCHCHUNKSREQUEST._serialized_start=558
+  _FETCHCHUNKSREQUEST._serialized_end=723
+  _CARRIEDCHUNK._serialized_start=725
+  _CARRIEDCHUNK._serialized_end=821
+  _CARRIED._serialized_start=824
+  _CARRIED._serialized_end=1011
+  _CARRIER._serialized_start=1014
+  _CARRIER._serialized_end=1183
 # @@protoc_insertion_point(module_scope)

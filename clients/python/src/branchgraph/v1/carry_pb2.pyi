@@ -8,16 +8,20 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Carried(_message.Message):
-    __slots__ = ["applied", "calls_max", "obstacle", "sent"]
+    __slots__ = ["applied", "calls_max", "leader", "obstacle", "reached", "sent"]
     APPLIED_FIELD_NUMBER: _ClassVar[int]
     CALLS_MAX_FIELD_NUMBER: _ClassVar[int]
+    LEADER_FIELD_NUMBER: _ClassVar[int]
     OBSTACLE_FIELD_NUMBER: _ClassVar[int]
+    REACHED_FIELD_NUMBER: _ClassVar[int]
     SENT_FIELD_NUMBER: _ClassVar[int]
     applied: _sync_pb2.ApplyResult
     calls_max: int
+    leader: str
     obstacle: str
+    reached: bool
     sent: _containers.RepeatedCompositeFieldContainer[CarriedChunk]
-    def __init__(self, obstacle: _Optional[str] = ..., sent: _Optional[_Iterable[_Union[CarriedChunk, _Mapping]]] = ..., applied: _Optional[_Union[_sync_pb2.ApplyResult, _Mapping]] = ..., calls_max: _Optional[int] = ...) -> None: ...
+    def __init__(self, obstacle: _Optional[str] = ..., sent: _Optional[_Iterable[_Union[CarriedChunk, _Mapping]]] = ..., applied: _Optional[_Union[_sync_pb2.ApplyResult, _Mapping]] = ..., calls_max: _Optional[int] = ..., reached: bool = ..., leader: _Optional[str] = ...) -> None: ...
 
 class CarriedChunk(_message.Message):
     __slots__ = ["bytes", "key", "records", "rest"]
@@ -68,15 +72,17 @@ class RepositoryAccess(_message.Message):
     def __init__(self, location: _Optional[str] = ..., endpoint: _Optional[str] = ..., region: _Optional[str] = ..., access_key: _Optional[str] = ..., secret_key: _Optional[str] = ..., session_token: _Optional[str] = ...) -> None: ...
 
 class SendChunksRequest(_message.Message):
-    __slots__ = ["cut", "origin", "partner", "pass_key", "repository"]
+    __slots__ = ["cut", "gateway", "origin", "partner", "pass_key", "repository"]
     CUT_FIELD_NUMBER: _ClassVar[int]
+    GATEWAY_FIELD_NUMBER: _ClassVar[int]
     ORIGIN_FIELD_NUMBER: _ClassVar[int]
     PARTNER_FIELD_NUMBER: _ClassVar[int]
     PASS_KEY_FIELD_NUMBER: _ClassVar[int]
     REPOSITORY_FIELD_NUMBER: _ClassVar[int]
     cut: _sync_pb2.CutRequest
+    gateway: str
     origin: _sync_pb2.Origin
     partner: PartnerAccess
     pass_key: str
     repository: RepositoryAccess
-    def __init__(self, cut: _Optional[_Union[_sync_pb2.CutRequest, _Mapping]] = ..., partner: _Optional[_Union[PartnerAccess, _Mapping]] = ..., repository: _Optional[_Union[RepositoryAccess, _Mapping]] = ..., origin: _Optional[_Union[_sync_pb2.Origin, _Mapping]] = ..., pass_key: _Optional[str] = ...) -> None: ...
+    def __init__(self, cut: _Optional[_Union[_sync_pb2.CutRequest, _Mapping]] = ..., partner: _Optional[_Union[PartnerAccess, _Mapping]] = ..., repository: _Optional[_Union[RepositoryAccess, _Mapping]] = ..., origin: _Optional[_Union[_sync_pb2.Origin, _Mapping]] = ..., pass_key: _Optional[str] = ..., gateway: _Optional[str] = ...) -> None: ...

@@ -29,10 +29,12 @@ class ApplyRequest(_message.Message):
     def __init__(self, origin: _Optional[_Union[Origin, _Mapping]] = ..., chunks: _Optional[_Iterable[bytes]] = ..., labels: _Optional[_Iterable[str]] = ..., names: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class ApplyResult(_message.Message):
-    __slots__ = ["chunks"]
+    __slots__ = ["chunks", "leader"]
     CHUNKS_FIELD_NUMBER: _ClassVar[int]
+    LEADER_FIELD_NUMBER: _ClassVar[int]
     chunks: _containers.RepeatedCompositeFieldContainer[AppliedChunk]
-    def __init__(self, chunks: _Optional[_Iterable[_Union[AppliedChunk, _Mapping]]] = ...) -> None: ...
+    leader: str
+    def __init__(self, chunks: _Optional[_Iterable[_Union[AppliedChunk, _Mapping]]] = ..., leader: _Optional[str] = ...) -> None: ...
 
 class ClusterHistory(_message.Message):
     __slots__ = ["cluster", "lost_plans", "lost_stamps", "origin", "timelines"]
@@ -546,6 +548,21 @@ class Run(_message.Message):
     timeline_of: _containers.ScalarMap[int, int]
     def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., base: _Optional[_Union[SourceBranch, _Mapping]] = ..., base_stamp: _Optional[int] = ..., stops: _Optional[_Iterable[int]] = ..., descent: _Optional[_Union[Descent, _Mapping]] = ..., predecessors: _Optional[_Iterable[int]] = ..., of_backup: bool = ..., imports_kept_from: _Optional[int] = ..., inherited_until: _Optional[_Mapping[int, int]] = ..., direct: bool = ..., mirrored_at: _Optional[int] = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., given_up: _Optional[_Mapping[int, int]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., planned_at: _Optional[_Mapping[int, int]] = ..., histories: _Optional[_Iterable[_Union[ClusterHistory, _Mapping]]] = ..., damaged_until: _Optional[_Mapping[int, int]] = ..., timeline_of: _Optional[_Mapping[int, int]] = ..., spares_lost_mirror: bool = ...) -> None: ...
 
+class RunPlace(_message.Message):
+    __slots__ = ["parts"]
+    class Part(_message.Message):
+        __slots__ = ["first_hash", "lanes", "node"]
+        FIRST_HASH_FIELD_NUMBER: _ClassVar[int]
+        LANES_FIELD_NUMBER: _ClassVar[int]
+        NODE_FIELD_NUMBER: _ClassVar[int]
+        first_hash: int
+        lanes: int
+        node: str
+        def __init__(self, first_hash: _Optional[int] = ..., node: _Optional[str] = ..., lanes: _Optional[int] = ...) -> None: ...
+    PARTS_FIELD_NUMBER: _ClassVar[int]
+    parts: _containers.RepeatedCompositeFieldContainer[RunPlace.Part]
+    def __init__(self, parts: _Optional[_Iterable[_Union[RunPlace.Part, _Mapping]]] = ...) -> None: ...
+
 class RunSize(_message.Message):
     __slots__ = ["bytes", "records", "run"]
     BYTES_FIELD_NUMBER: _ClassVar[int]
@@ -599,18 +616,22 @@ class SourceBranch(_message.Message):
     def __init__(self, cluster: _Optional[int] = ..., id: _Optional[int] = ..., forked_at: _Optional[int] = ...) -> None: ...
 
 class SpreadRequest(_message.Message):
-    __slots__ = ["origin", "restore_bytes", "runs"]
+    __slots__ = ["origin", "placed", "restore_bytes", "runs"]
     ORIGIN_FIELD_NUMBER: _ClassVar[int]
+    PLACED_FIELD_NUMBER: _ClassVar[int]
     RESTORE_BYTES_FIELD_NUMBER: _ClassVar[int]
     RUNS_FIELD_NUMBER: _ClassVar[int]
     origin: Origin
+    placed: _containers.RepeatedCompositeFieldContainer[Run]
     restore_bytes: int
     runs: _containers.RepeatedCompositeFieldContainer[RunSize]
-    def __init__(self, origin: _Optional[_Union[Origin, _Mapping]] = ..., runs: _Optional[_Iterable[_Union[RunSize, _Mapping]]] = ..., restore_bytes: _Optional[int] = ...) -> None: ...
+    def __init__(self, origin: _Optional[_Union[Origin, _Mapping]] = ..., runs: _Optional[_Iterable[_Union[RunSize, _Mapping]]] = ..., restore_bytes: _Optional[int] = ..., placed: _Optional[_Iterable[_Union[Run, _Mapping]]] = ...) -> None: ...
 
 class SpreadResult(_message.Message):
-    __slots__ = []
-    def __init__(self) -> None: ...
+    __slots__ = ["places"]
+    PLACES_FIELD_NUMBER: _ClassVar[int]
+    places: _containers.RepeatedCompositeFieldContainer[RunPlace]
+    def __init__(self, places: _Optional[_Iterable[_Union[RunPlace, _Mapping]]] = ...) -> None: ...
 
 class SyncPlan(_message.Message):
     __slots__ = ["begun_at", "forgotten", "goals", "manifest", "unfit", "waves"]

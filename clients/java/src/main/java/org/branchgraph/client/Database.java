@@ -318,6 +318,14 @@ public final class Database implements AutoCloseable {
   }
 
   public <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    return callAt("", method, request, timeout);
+  }
+
+  /**
+   * As {@link #call}, but an idempotent call goes to the node with this address if that is well.
+   */
+  public <Q, R> R callAt(
+      String address, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
     Futures.requireMayBlock();
     var attempts = newAttempts(timeout.toNanos());
     if (method.isIdempotent() && CHUNK_SERVICES.contains(method.getServiceName())) {
@@ -328,7 +336,7 @@ public final class Database implements AutoCloseable {
     }
     var unanswered = new AtomicBoolean();
     try {
-      return send(method, request, attempts, unanswered);
+      return send(address, method, request, attempts, unanswered);
     } catch (BranchgraphException e) {
       // Whatever a later try is told, the unanswered one may have been told otherwise.
       throw unanswered.get()
@@ -351,11 +359,20 @@ public final class Database implements AutoCloseable {
   /** Sets {@code unanswered} if a copy that is not idempotent may still act, or may have. */
   <Q, R> R send(
       MethodDescriptor<Q, R> method, Q request, Attempts attempts, AtomicBoolean unanswered) {
+    return send("", method, request, attempts, unanswered);
+  }
+
+  private <Q, R> R send(
+      String hint,
+      MethodDescriptor<Q, R> method,
+      Q request,
+      Attempts attempts,
+      AtomicBoolean unanswered) {
     while (true) {
       Node node = null;
       boolean changeSent = false;
       try {
-        node = attempts.next("");
+        node = attempts.next(hint);
         if (!method.isIdempotent()) {
           node.awaitGreeting(attempts.deadline(), attempts.patience());
           changeSent = true;

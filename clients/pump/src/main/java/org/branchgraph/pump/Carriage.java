@@ -8,5 +8,5 @@ import org.branchgraph.api.CutRequest;
 @FunctionalInterface
 interface Carriage {
   /** Delivers the first chunk of each of the first pieces, and of at least one. */
-  List<CarriedChunk> carry(CutRequest request);
+  List<CarriedChunk> carry(CutRequest request, Destination to);
 }

@@ -12,6 +12,9 @@ final class Carriers {
   /** Each takes a thread here. */
   private static final int CALLS_MAX = 1024;
 
+  /** A partner that is recovering from a crash would serve this process no sooner than a node. */
+  private static final int TRIES_BY_NODES = 8;
+
   private final Workers here;
   private final Workers all;
   private final boolean onNodes;
@@ -39,13 +42,20 @@ final class Carriers {
   }
 
   /** Both ways have the same effect, which may be repeated. */
-  <T> T carry(Supplier<Carried> byNode, Function<Carried, T> result, Supplier<T> byThisProcess) {
+  <T> T carry(
+      Workers turns,
+      Supplier<Carried> byNode,
+      Function<Carried, T> result,
+      Supplier<T> byThisProcess) {
     if (!onNodes) {
       return byThisProcess.get();
     }
-    return all.inTurn(
+    return turns.inTurn(
         () -> {
           Carried carried = unlessFailed(byNode);
+          for (int tries = 1; carried.getReached() && tries < TRIES_BY_NODES; tries++) {
+            carried = unlessFailed(byNode);
+          }
           return isHindered(carried)
               ? here.inTurn(() -> unlessFailed(byThisProcess))
               : result.apply(carried);

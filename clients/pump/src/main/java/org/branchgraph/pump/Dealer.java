@@ -1,11 +1,13 @@
 package org.branchgraph.pump;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
+
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.function.Consumer;
 import org.branchgraph.api.CarriedChunk;
 import org.branchgraph.api.CutRequest;
 import org.branchgraph.api.CutRequest.Piece;
@@ -14,6 +16,7 @@ import org.branchgraph.api.Run;
 import org.branchgraph.api.RunSize;
 import org.branchgraph.api.SyncPlan;
 import org.branchgraph.api.UnfinishedRun;
+import org.jspecify.annotations.Nullable;
 
 /** Divides the runs of one wave into ranges, and keeps the workers supplied with them. */
 record Dealer(Workers workers, Carriage carriage, int chunkSize, Meter meter) {
@@ -71,8 +74,9 @@ record Dealer(Workers workers, Carriage carriage, int chunkSize, Meter meter) {
       told = estimate;
     }
 
-    synchronized void withdraw() {
-      meter.expect(-told);
+    /** What the first chunks leave of all pieces. */
+    synchronized long leftOfAll() {
+      return leftOfBegun / begun * pieces;
     }
   }
 
@@ -83,23 +87,58 @@ record Dealer(Workers workers, Carriage carriage, int chunkSize, Meter meter) {
   }
 
   /**
-   * Most runs fit one chunk, so first chunks go in batches; the rest goes in slices.
+   * Most runs fit one chunk, so first chunks go in batches; the rest goes in slices. Each
+   * destination goes on at its own pace, but a run that may have to be spread waits for all.
    *
-   * @param between is told, before the slices go, about how much is left of each run
+   * @param partner null for files and repositories
    */
-  void deal(SyncPlan.Wave wave, Consumer<List<RunSize>> between) {
+  void deal(SyncPlan.Wave wave, @Nullable Partner partner) {
     List<Piece> pieces = new ArrayList<>();
     for (UnfinishedRun run : wave.getRunsList()) {
       run.getMissingList().forEach(range -> pieces.add(piece(run.getRun(), range)));
     }
-    List<Begun> begun = Collections.synchronizedList(new ArrayList<>());
-    int batches = Math.max(BATCHES_MIN, 2 * workers.count());
     Waiting waiting = new Waiting(meter, pieces.size());
-    workers.forEach(
+    List<RunSize> sizes = Collections.synchronizedList(new ArrayList<>());
+    List<Begun> postponed = Collections.synchronizedList(new ArrayList<>());
+    placesOf(pieces, partner)
+        .forEach(
+            workers,
+            pieces,
+            piece -> piece,
+            (to, own) -> {
+              List<Begun> begun = carryFirstChunks(own, pieces.size(), to, waiting);
+              sizes.addAll(Lists.transform(begun, Begun::left));
+              long large =
+                  own.size() == pieces.size() ? 0 : Partner.leastToSpread(waiting.leftOfAll());
+              var byWait =
+                  begun.stream().collect(partitioningBy(it -> it.left().getBytes() >= large));
+              postponed.addAll(requireNonNull(byWait.get(true)));
+              carrySlices(slice(requireNonNull(byWait.get(false))), to);
+            });
+    if (partner != null && !postponed.isEmpty()) {
+      partner.spread(sizes);
+    }
+    List<Slice> slices = slice(postponed);
+    placesOf(Lists.transform(slices, Slice::piece), partner)
+        .forEach(workers, slices, Slice::piece, (to, own) -> carrySlices(own, to));
+  }
+
+  private static Places placesOf(List<Piece> pieces, @Nullable Partner partner) {
+    return partner == null || pieces.size() < 2
+        ? Places.UNKNOWN
+        : partner.places(pieces.stream().map(Piece::getRun).distinct().toList());
+  }
+
+  /** Returns the pieces that have more. */
+  private List<Begun> carryFirstChunks(
+      List<Piece> pieces, int ofWave, Destination to, Waiting waiting) {
+    List<Begun> begun = Collections.synchronizedList(new ArrayList<>());
+    int batches = Math.max(BATCHES_MIN * pieces.size() / ofWave, 2 * to.workers.count());
+    to.workers.forEach(
         Lists.partition(pieces, Math.min(PIECES_PER_BATCH_MAX, 1 + pieces.size() / batches)),
         batch -> {
           for (int done = 0; done < batch.size(); ) {
-            for (CarriedChunk chunk : carry(batch.subList(done, batch.size()))) {
+            for (CarriedChunk chunk : carry(batch.subList(done, batch.size()), to)) {
               Piece piece = batch.get(done++);
               long left = 0;
               if (chunk.hasRest()) {
@@ -111,28 +150,36 @@ record Dealer(Workers workers, Carriage carriage, int chunkSize, Meter meter) {
             }
           }
         });
-    between.accept(Lists.transform(begun, Begun::left));
+    return begun;
+  }
+
+  private List<Slice> slice(List<Begun> begun) {
     long pages = begun.stream().mapToLong(Begun::pages).sum();
     List<Slice> slices = new ArrayList<>();
     begun.forEach(each -> slices.addAll(each.slices(1 + pages / Slices.countFor(workers))));
-    waiting.withdraw();
     slices.forEach(slice -> meter.expect(slice.bytesIn(slice.piece().getRange())));
+    begun.forEach(each -> meter.expect(-each.left().getBytes()));
     // Neighbours share a shard. The fixed seed lets a simulation repeat.
     Collections.shuffle(slices, new Random(0));
-    workers.forEach(slices, this::carryAll);
+    return slices;
   }
 
-  private void carryAll(Slice slice) {
+  private void carrySlices(List<Slice> slices, Destination to) {
+    to.workers.forEach(slices, slice -> carryAll(slice, to));
+  }
+
+  private void carryAll(Slice slice, Destination to) {
     for (Range left = slice.piece().getRange(); left != null; ) {
-      CarriedChunk chunk = carry(List.of(piece(slice.piece().getRun(), left))).get(0);
+      CarriedChunk chunk = carry(List.of(piece(slice.piece().getRun(), left)), to).get(0);
       meter.expect((chunk.hasRest() ? slice.bytesIn(chunk.getRest()) : 0) - slice.bytesIn(left));
       left = chunk.hasRest() ? chunk.getRest() : null;
     }
   }
 
-  private List<CarriedChunk> carry(List<Piece> pieces) {
+  private List<CarriedChunk> carry(List<Piece> pieces, Destination to) {
+    to.requireJobAlive();
     var request = CutRequest.newBuilder().addAllPieces(pieces).setChunkSize(chunkSize).build();
-    List<CarriedChunk> carried = carriage.carry(request);
+    List<CarriedChunk> carried = carriage.carry(request, to);
     carried.forEach(chunk -> meter.count(chunk.getRecords(), chunk.getBytes()));
     return carried;
   }

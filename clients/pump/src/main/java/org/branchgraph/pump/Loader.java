@@ -102,6 +102,7 @@ final class Loader {
     batch.stream().map(names::get).filter(Objects::nonNull).forEach(request::addNames);
     List<AppliedChunk> applied =
         carriers.carry(
+            carriers.workers(),
             () -> fetch(batch, request.build()),
             carried -> carried.getApplied().getChunksList(),
             () -> into.send(request.addAllChunks(batch.stream().map(StoredChunk::read).toList())));

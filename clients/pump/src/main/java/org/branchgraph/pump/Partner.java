@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,12 +25,14 @@ import org.branchgraph.api.Pruned;
 import org.branchgraph.api.RestoreRequest;
 import org.branchgraph.api.RestoreResult;
 import org.branchgraph.api.Run;
+import org.branchgraph.api.RunPlace;
 import org.branchgraph.api.RunSize;
 import org.branchgraph.api.RunStatus;
 import org.branchgraph.api.SendChunksRequest;
 import org.branchgraph.api.SettleRequest;
 import org.branchgraph.api.SettleResult;
 import org.branchgraph.api.SpreadRequest;
+import org.branchgraph.api.SpreadResult;
 import org.branchgraph.api.SyncTargetGrpc;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,7 @@ public final class Partner {
   private static final Duration SETTLE_PATIENCE = Duration.ofMinutes(10);
 
   private static final int PRUNED_AT_ONCE = 500;
+  private static final int PLACED_AT_ONCE = 500;
   private static final long SPREAD_BYTES_MIN = 1 << 20;
 
   /** One copyset takes in less within seconds, while the others are busy with other runs. */
@@ -112,13 +116,30 @@ public final class Partner {
    * meanwhile, and a crash prolongs that, so it is only for runs that would hold up the job.
    */
   void spread(List<RunSize> runs) {
-    long quarter = runs.stream().mapToLong(RunSize::getBytes).sum() / 4;
-    long least = Math.max(SPREAD_BYTES_MIN, Math.min(quarter, SPREAD_BYTES_AMONG_MANY));
+    long least = leastToSpread(runs.stream().mapToLong(RunSize::getBytes).sum());
     List<RunSize> large = runs.stream().filter(run -> run.getBytes() >= least).toList();
     if (!large.isEmpty()) {
       var request = SpreadRequest.newBuilder().setOrigin(origin).addAllRuns(large).build();
       cluster.call(SyncTargetGrpc.getSpreadMethod(), request, SETTLE_PATIENCE);
     }
+  }
+
+  /** The bytes from which a run is spread, in a job of so many. */
+  static long leastToSpread(long jobBytes) {
+    return Math.max(SPREAD_BYTES_MIN, Math.min(jobBytes / 4, SPREAD_BYTES_AMONG_MANY));
+  }
+
+  /** Also has the cluster choose the places of new mirrors. */
+  Places places(List<Run> runs) {
+    Map<Run, RunPlace> byRun = new HashMap<>();
+    for (List<Run> some : Lists.partition(runs, PLACED_AT_ONCE)) {
+      var request = SpreadRequest.newBuilder().setOrigin(origin).addAllPlaced(some).build();
+      SpreadResult result = cluster.call(SyncTargetGrpc.getSpreadMethod(), request);
+      for (int i = 0; i < result.getPlacesCount(); i++) {
+        byRun.put(some.get(i), result.getPlaces(i));
+      }
+    }
+    return new Places(byRun);
   }
 
   /** Has the cluster publish all that it can. Returns how the given runs fell short, if any did. */

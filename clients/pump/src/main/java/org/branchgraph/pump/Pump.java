@@ -9,7 +9,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.branchgraph.api.Carried;
 import org.branchgraph.api.CarriedChunk;
 import org.branchgraph.api.CarrierGrpc;
 import org.branchgraph.api.ChunkHead;
@@ -177,7 +176,7 @@ public final class Pump {
     Meter meter = new Meter(progress);
     Carriage here = storing(chunk -> shelf.store(chunk.bytes()));
     Dealer dealer = dealer(shelf::directions, here, shelf::note, 0, meter);
-    plan.getWavesList().forEach(wave -> dealer.deal(wave, sizes -> {}));
+    plan.getWavesList().forEach(wave -> dealer.deal(wave, null));
     return finish(plan, meter);
   }
 
@@ -191,7 +190,7 @@ public final class Pump {
                 sink.accept(wave, chunk);
                 return "";
               });
-      new Dealer(workers, here, chunkSize, meter).deal(plan.getWaves(wave), sizes -> {});
+      new Dealer(workers, here, chunkSize, meter).deal(plan.getWaves(wave), null);
     }
     return finish(plan, meter);
   }
@@ -223,7 +222,7 @@ public final class Pump {
   /** Stops at the first wave with a run that was not published, and returns the reasons. */
   private List<String> deliver(SyncPlan plan, Partner partner, Dealer dealer) {
     for (SyncPlan.Wave wave : plan.getWavesList()) {
-      dealer.deal(wave, partner::spread);
+      dealer.deal(wave, partner);
       List<Run> runs = wave.getRunsList().stream().map(UnfinishedRun::getRun).toList();
       List<String> reasons = partner.settle(runs).stream().map(s -> s.getReason()).toList();
       if (!reasons.isEmpty()) {
@@ -248,12 +247,19 @@ public final class Pump {
             ? Carriers.only(workers)
             : new Carriers(workers, source.call(send, directions.get()), obstacles);
     Carriage carriage =
-        request -> {
+        (request, to) -> {
           List<CarriedChunk> carried =
               carriers.carry(
-                  () -> source.call(send, directions.get().toBuilder().setCut(request).build()),
-                  Carried::getSentList,
-                  () -> here.carry(request));
+                  to.workers,
+                  () -> {
+                    var asked = directions.get().toBuilder().setCut(request).setGateway(to.leader);
+                    return source.call(send, asked.build());
+                  },
+                  reply -> {
+                    to.leader = reply.getLeader();
+                    return reply.getSentList();
+                  },
+                  () -> here.carry(request, to));
           arrived.accept(request, carried);
           return carried;
         };
@@ -262,7 +268,7 @@ public final class Pump {
 
   /** Brings each chunk to this process, for the function to store and name. */
   private Carriage storing(Function<Chunk, String> store) {
-    return request -> {
+    return (request, to) -> {
       List<CarriedChunk> carried = new ArrayList<>();
       for (CutChunk chunk : cut(request)) {
         Run run = request.getPieces(carried.size()).getRun();
@@ -273,7 +279,7 @@ public final class Pump {
   }
 
   private Carriage to(Partner partner) {
-    return request -> {
+    return (request, to) -> {
       List<CutChunk> cut = cut(request);
       partner.apply(Lists.transform(cut, CutChunk::getChunk));
       return cut.stream().map(chunk -> ChunkHead.carried(chunk, "")).toList();

@@ -53,7 +53,7 @@ final class Slices {
     return (range.getTo().isEmpty() ? HASHES : hash(range.getTo())) - hash(range.getFrom());
   }
 
-  private static long hash(ByteString key) {
+  static long hash(ByteString key) {
     return key.isEmpty() ? 0 : Integer.toUnsignedLong(key.asReadOnlyByteBuffer().getInt());
   }
 

@@ -1,5 +1,8 @@
 package org.branchgraph.pump;
 
+import static java.math.RoundingMode.CEILING;
+
+import com.google.common.math.IntMath;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -14,6 +17,13 @@ record Threads(int count, Window window) implements Workers {
   public Workers growingTo(int most) {
     int threads = Math.max(count, most);
     return new Threads(threads, new Window(count, threads, System::nanoTime));
+  }
+
+  @Override
+  public Workers shareOf(int parts, int most) {
+    int threads = Math.min(most, IntMath.divide(count, parts, CEILING));
+    int least = Math.min(threads, IntMath.divide(window.least(), parts, CEILING));
+    return new Threads(threads, new Window(least, threads, System::nanoTime));
   }
 
   @Override

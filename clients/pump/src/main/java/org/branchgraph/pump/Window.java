@@ -41,6 +41,10 @@ final class Window {
     }
   }
 
+  int least() {
+    return least;
+  }
+
   synchronized int width() {
     return width;
   }

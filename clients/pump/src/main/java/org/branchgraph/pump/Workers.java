@@ -17,6 +17,11 @@ public interface Workers {
     return this;
   }
 
+  /** Workers of their own for one of so many equal parts of a job, which has no more than that. */
+  default Workers shareOf(int parts, int most) {
+    return this;
+  }
+
   /** Makes the call once there is room for another. */
   default <T> T inTurn(Supplier<T> call) {
     return call.get();

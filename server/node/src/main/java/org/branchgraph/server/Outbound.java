@@ -1,6 +1,7 @@
 package org.branchgraph.server;
 
 import static org.branchgraph.core.runtime.Done.DONE;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -16,13 +17,16 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.branchgraph.api.ApplyRequest;
+import org.branchgraph.api.ApplyResult;
 import org.branchgraph.api.PartnerAccess;
 import org.branchgraph.api.RepositoryAccess;
 import org.branchgraph.api.SyncTargetGrpc;
 import org.branchgraph.backup.ObjectStore;
 import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
+import org.branchgraph.client.UnavailableException;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.sync.carry.Outside;
 
@@ -60,25 +64,29 @@ final class Outbound implements Outside {
   @Override
   public void reach(PartnerAccess access, Deadline deadline) {
     if (!(partners.getIfPresent(access) instanceof Partner known && known.answers().get())) {
-      apply(access, ApplyRequest.getDefaultInstance(), deadline);
+      apply(access, "", ApplyRequest.getDefaultInstance(), deadline);
     }
   }
 
   @Override
-  public void apply(PartnerAccess access, ApplyRequest request, Deadline deadline) {
+  public ApplyResult apply(
+      PartnerAccess access, String gateway, ApplyRequest request, Deadline deadline) {
     if (servesTls && access.getCa().isEmpty()) {
       // Such an address is on the command's loopback. Here, anyone may be listening on it.
       throw UNAVAILABLE.because("the partner has no TLS, so a node will not send it a token");
     }
     Duration timeout = Duration.ofMillis(deadline.within(CALL_MILLIS_MAX).millisLeft());
-    run(
+    String first = access.getNodesList().contains(gateway) ? gateway : "";
+    return call(
         deadline,
         () -> {
           Partner partner = partners.get(access, Outbound::connect);
           boolean answered = false;
           try {
-            partner.client().call(SyncTargetGrpc.getApplyChunksMethod(), request, timeout);
+            var apply = SyncTargetGrpc.getApplyChunksMethod();
+            ApplyResult result = partner.client().callAt(first, apply, request, timeout);
             answered = true;
+            return result;
           } finally {
             partner.answers().set(answered);
           }
@@ -128,7 +136,8 @@ final class Outbound implements Outside {
             deadline.lane().execute(() -> result.complete(value));
           } catch (RuntimeException e) {
             String reason = Objects.requireNonNullElse(e.getMessage(), e.toString());
-            deadline.lane().execute(() -> result.fail(UNAVAILABLE.because(reason)));
+            Failure.Kind kind = e instanceof UnavailableException ? UNAVAILABLE : INVALID_ARGUMENT;
+            deadline.lane().execute(() -> result.fail(kind.because(reason)));
           }
         });
     return result.await(deadline.within(CALL_MILLIS_MAX), "the partner or repository");

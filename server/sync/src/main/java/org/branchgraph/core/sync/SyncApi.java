@@ -4,6 +4,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import java.util.List;
+import org.branchgraph.api.ApplyResult;
 import org.branchgraph.api.SpreadResult;
 import org.branchgraph.api.SyncSourceGrpc;
 import org.branchgraph.api.SyncTargetGrpc;
@@ -26,6 +27,7 @@ import org.branchgraph.core.sync.receive.ChunkInbox;
 import org.branchgraph.core.sync.receive.PartnerReports;
 import org.branchgraph.core.sync.receive.Pruning;
 import org.branchgraph.core.sync.receive.RestoreRoom;
+import org.branchgraph.core.sync.receive.RunPlaces;
 import org.branchgraph.core.sync.receive.Settler;
 import org.branchgraph.core.sync.receive.Spreader;
 import org.branchgraph.core.sync.receive.UnfinishedLoads;
@@ -91,6 +93,15 @@ public final class SyncApi {
 
   private static void registerUpkeep(Api api, Catalog catalog, Clock clock) {
     api.serve(
+        SyncTargetGrpc.getGetHoldingsMethod(),
+        Caller.Role.PARTNER,
+        (caller, asked, deadline) ->
+            PartnerReports.holdings(catalog.refresh(deadline), origin(caller, asked.getName())));
+    api.serve(
+        SyncTargetGrpc.getGetSyncProgressMethod(),
+        Caller.Role.READER,
+        (caller, request, deadline) -> PartnerReports.progress(catalog.view(), clock.now()));
+    api.serve(
         SyncSourceGrpc.getMatchMethod(),
         Caller.Role.READER,
         (caller, request, deadline) ->
@@ -131,15 +142,14 @@ public final class SyncApi {
       HeapBudget heap,
       JobGate gate) {
     api.serve(
-        SyncTargetGrpc.getGetHoldingsMethod(),
-        Caller.Role.PARTNER,
-        (caller, asked, deadline) ->
-            PartnerReports.holdings(catalog.refresh(deadline), origin(caller, asked.getName())));
-    api.serve(
         SyncTargetGrpc.getApplyChunksMethod(),
         Caller.Role.PARTNER,
         (caller, request, deadline) -> {
           String origin = origin(caller, request.getOrigin().getName());
+          if (request.getChunksCount() == 0) {
+            // A carrier tries the way, which is open however busy this node or the catalog is.
+            return ApplyResult.getDefaultInstance();
+          }
           return gate.pass(
               List.of(origin, ChunkFormat.firstBranch(request)),
               deadline,
@@ -156,7 +166,9 @@ public final class SyncApi {
             RestoreRoom.require(rpc, catalog.refresh(deadline), origin, request.getRestoreBytes());
           }
           new Spreader(rpc, catalog, origin, deadline).spread(request.getRunsList());
-          return SpreadResult.getDefaultInstance();
+          var inbox = new ChunkInbox(catalog, clock, router, reader, heap, caller);
+          var places = new RunPlaces(catalog, inbox, origin, deadline);
+          return SpreadResult.newBuilder().addAllPlaces(places.of(request.getPlacedList())).build();
         });
     api.serve(
         SyncTargetGrpc.getSettleMethod(),
@@ -183,10 +195,6 @@ public final class SyncApi {
                     origin(caller, asked.getOrigin()),
                     asked.getManifestsList())
                 .restore(caller, ClientChange.of(caller.token(), asked, catalog, clock, deadline)));
-    api.serve(
-        SyncTargetGrpc.getGetSyncProgressMethod(),
-        Caller.Role.READER,
-        (caller, request, deadline) -> PartnerReports.progress(catalog.view(), clock.now()));
   }
 
   /** A partner's token is good for its own name only. */

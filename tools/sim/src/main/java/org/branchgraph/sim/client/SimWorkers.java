@@ -13,6 +13,11 @@ import org.branchgraph.sim.world.World;
 /** The pump's workers, as fibers of the script. */
 public record SimWorkers(World world, int count) implements Workers {
   @Override
+  public Workers shareOf(int parts, int most) {
+    return new SimWorkers(world, Math.min(most, Math.ceilDiv(count, parts)));
+  }
+
+  @Override
   public <T> void forEach(List<T> items, Consumer<T> task) {
     Queue<T> left = new ArrayDeque<>(items);
     List<RuntimeException> errors = new ArrayList<>();

@@ -4,27 +4,39 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.branchgraph.api.ApplyRequest;
+import org.branchgraph.api.ApplyResult;
 import org.branchgraph.api.CarrierGrpc;
 import org.branchgraph.api.FetchChunksRequest;
 import org.branchgraph.api.PartnerAccess;
 import org.branchgraph.api.RepositoryAccess;
 import org.branchgraph.api.SendChunksRequest;
 import org.branchgraph.api.SyncSourceGrpc;
+import org.branchgraph.api.SyncTargetGrpc;
+import org.branchgraph.core.catalog.CatalogTable;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.sync.carry.Outside;
 import org.branchgraph.pump.Moved;
 import org.branchgraph.pump.Partner;
@@ -32,6 +44,7 @@ import org.branchgraph.pump.Pump;
 import org.branchgraph.pump.Remote;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.SimWorkers;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,7 +52,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Nodes carry a sync's chunks, and a new mirror lies on all of the partner's copysets. */
 class CarrierTest {
   /** A node's way to the partner. */
-  private record Way(Pair pair, boolean open) implements Outside {
+  private record Way(Pair pair, boolean open, Queue<Failure> failures, Set<String> gateways)
+      implements Outside {
     @Override
     public void reach(PartnerAccess partner, Deadline deadline) {
       if (!open) {
@@ -53,10 +67,16 @@ class CarrierTest {
     }
 
     @Override
-    public void apply(PartnerAccess partner, ApplyRequest request, Deadline deadline) {
-      deadline
+    public ApplyResult apply(
+        PartnerAccess partner, String gateway, ApplyRequest request, Deadline deadline) {
+      gateways.add(gateway);
+      if (failures.poll() instanceof Failure failure) {
+        throw failure;
+      }
+      Remote cluster = pair.target.client.remote();
+      return deadline
           .lane()
-          .on(pair.world.lane(), () -> pair.partner.apply(request.getChunksList()))
+          .on(pair.world.lane(), () -> cluster.call(SyncTargetGrpc.getApplyChunksMethod(), request))
           .await(deadline, "the partner");
     }
 
@@ -75,13 +95,17 @@ class CarrierTest {
   private static final class Command implements Remote {
     final Pair pair;
     final List<String> obstacles = new ArrayList<>();
+    final Queue<Failure> failures = new ArrayDeque<>();
+    final Set<String> gateways = new TreeSet<>();
     int cuts;
 
     Command(Pair pair, int nodesWithoutWay) {
       this.pair = pair;
       List<SimNode> nodes = pair.source.cluster.nodes();
       nodes.forEach(
-          node -> node.carryThrough(new Way(pair, nodes.indexOf(node) >= nodesWithoutWay)));
+          node ->
+              node.carryThrough(
+                  new Way(pair, nodes.indexOf(node) >= nodesWithoutWay, failures, gateways)));
     }
 
     @Override
@@ -93,7 +117,9 @@ class CarrierTest {
     Moved sync(int chunkSize, Consumer<Moved> progress) {
       var partner =
           new Partner(pair.target.client.remote(), "", PartnerAccess.getDefaultInstance());
-      Pump pump = new Pump(this, pair.source.workers).onNodes(obstacles::add);
+      Pump pump =
+          new Pump(this, new SimWorkers(pair.world, pair.target.cluster.nodes().size()))
+              .onNodes(obstacles::add);
       return pump.sync(partner, List.of("*"), chunkSize, progress).moved();
     }
   }
@@ -124,6 +150,81 @@ class CarrierTest {
           assertThat(moved.records()).isEqualTo(751);
           assertThat(moved.bytesLeft()).isZero();
           pair.assertMirrored("main", "wet");
+        });
+  }
+
+  @Test
+  void aPartnerThatIsLateDoesNotSendChunksThroughTheCommand() {
+    Pair.play(
+        1,
+        pair -> {
+          pair.source.populate("main", "r", 200);
+          Command command = new Command(pair, 0);
+          command.failures.addAll(Collections.nCopies(5, UNAVAILABLE.because("timed out")));
+
+          command.sync(10, sofar -> {});
+
+          assertThat(command.failures).isEmpty();
+          assertThat(command.obstacles).isEmpty();
+          assertThat(command.cuts).isZero();
+          pair.assertMirrored("main");
+        });
+  }
+
+  @Test
+  void noChunkWaitsBehindShardsThatHaveNoMajority() {
+    Pair.play(
+        3,
+        SimSpec.of(9),
+        pair -> {
+          pair.sync(0, "main");
+          List<String> forks = IntStream.range(0, 9).mapToObj(i -> "fork-" + i).toList();
+          for (String fork : forks) {
+            pair.source.branch("main").fork(fork);
+            pair.source.populate(fork, fork + "/", 20);
+          }
+          Site target = pair.target;
+          int parent = target.branch("origin/main").id();
+          target.cluster.awaitHealthy();
+          CatalogView before = catalogOf(target.cluster.node(0));
+          Set<String> ofParent = nodesOf(before.shardsOf(parent).getFirst());
+          Set<String> ofCatalog =
+              nodesOf(
+                  Iterables.getOnlyElement(before.rows(CatalogTable.CATALOG_GROUP, "").values()));
+          Set<String> struck =
+              before.shards().stream()
+                  .map(CarrierTest::nodesOf)
+                  .filter(it -> !it.equals(ofParent) && Sets.intersection(it, ofCatalog).size() < 2)
+                  .findFirst()
+                  .get();
+          List<SimNode> nodes = target.cluster.nodes();
+          nodes.stream()
+              .filter(it -> struck.contains(it.address()))
+              .limit(2)
+              .forEach(SimNode::crash);
+          Command command = new Command(pair, 0);
+          AtomicLong records = new AtomicLong();
+
+          var sync =
+              pair.world.start(() -> command.sync(10, sofar -> records.set(sofar.records())));
+          pair.world.lane().sleep(20_000);
+
+          SimNode witness =
+              nodes.stream().filter(it -> ofParent.contains(it.address())).findAny().get();
+          CatalogView catalog = catalogOf(witness);
+          Map<Boolean, Long> mirrors =
+              catalog
+                  .branches()
+                  .filter(each -> each.getMirror() && each.getParent() != 0)
+                  .map(each -> nodesOf(catalog.shardsOf(each.getId()).getFirst()))
+                  .collect(Collectors.partitioningBy(struck::equals, Collectors.counting()));
+          assertThat(mirrors.values()).containsExactly(6L, 3L);
+          assertThat(records).hasValue(6 * 20 * 3);
+          assertThat(command.gateways).hasSizeGreaterThanOrEqualTo(nodes.size());
+          nodes.forEach(SimNode::start);
+          sync.await();
+          assertThat(command.cuts).isZero();
+          pair.assertMirrored(forks.toArray(String[]::new));
         });
   }
 
@@ -188,7 +289,7 @@ class CarrierTest {
                   100,
                   sofar -> {
                     if (sofar.chunks() == 2) {
-                      var catalog = pair.target.cluster.node(0).gateway().catalog().view();
+                      var catalog = catalogOf(pair.target.cluster.node(0));
                       catalog
                           .branches()
                           .filter(each -> each.getMirror())
@@ -215,6 +316,10 @@ class CarrierTest {
           pair.target.cluster.awaitHealthy();
           pair.assertMirrored("main");
         });
+  }
+
+  private static CatalogView catalogOf(SimNode node) {
+    return node.gateway().catalog().view();
   }
 
   private static Set<String> nodesOf(Shard shard) {

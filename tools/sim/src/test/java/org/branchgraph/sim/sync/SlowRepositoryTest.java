@@ -5,6 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.protobuf.ByteString;
 import org.branchgraph.api.ApplyRequest;
+import org.branchgraph.api.ApplyResult;
 import org.branchgraph.api.CarrierGrpc;
 import org.branchgraph.api.FetchChunksRequest;
 import org.branchgraph.api.PartnerAccess;
@@ -32,7 +33,8 @@ class SlowRepositoryTest {
     }
 
     @Override
-    public void apply(PartnerAccess partner, ApplyRequest request, Deadline deadline) {
+    public ApplyResult apply(
+        PartnerAccess partner, String gateway, ApplyRequest request, Deadline deadline) {
       throw new AssertionError();
     }
 

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.branchgraph.api.ActivitiesGrpc;
 import org.branchgraph.api.ActivityRequest;
 import org.branchgraph.api.ApplyRequest;
+import org.branchgraph.api.ApplyResult;
 import org.branchgraph.api.CarrierGrpc;
 import org.branchgraph.api.CommitsGrpc;
 import org.branchgraph.api.CompareGrpc;
@@ -417,7 +418,8 @@ class StuckJobsTest {
     public void reach(RepositoryAccess repository, String passKey, Deadline deadline) {}
 
     @Override
-    public void apply(PartnerAccess partner, ApplyRequest request, Deadline deadline) {
+    public ApplyResult apply(
+        PartnerAccess partner, String gateway, ApplyRequest request, Deadline deadline) {
       throw new AssertionError();
     }
 

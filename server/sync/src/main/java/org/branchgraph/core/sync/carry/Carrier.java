@@ -115,20 +115,33 @@ public final class Carrier {
             .getChunksList();
     try (Account account = heap.open()) {
       account.take(2 * cut.stream().mapToLong(CutChunk::getSerializedSize).sum(), deadline);
-      return unlessHindered(
-          () -> deliver(request, cut, inTimeToAnswer(deadline)),
-          sent -> Carried.newBuilder().addAllSent(sent).build());
+      Deadline patience = inTimeToAnswer(deadline);
+      return request.hasPartner()
+          ? toPartner(request, cut, patience)
+          : unlessHindered(
+              () -> toRepository(request, cut, patience),
+              sent -> Carried.newBuilder().addAllSent(sent).build());
     }
   }
 
-  private List<CarriedChunk> deliver(
-      SendChunksRequest request, List<CutChunk> cut, Deadline deadline) {
-    if (request.hasPartner()) {
-      ApplyRequest.Builder apply = ApplyRequest.newBuilder().setOrigin(request.getOrigin());
-      apply.addAllChunks(Lists.transform(cut, CutChunk::getChunk));
-      outside.apply(request.getPartner(), apply.build(), deadline);
-      return cut.stream().map(chunk -> ChunkHead.carried(chunk, "")).toList();
+  private Carried toPartner(SendChunksRequest request, List<CutChunk> cut, Deadline deadline) {
+    ApplyRequest.Builder apply = ApplyRequest.newBuilder().setOrigin(request.getOrigin());
+    apply.addAllChunks(Lists.transform(cut, CutChunk::getChunk));
+    Carried.Builder carried = Carried.newBuilder();
+    try {
+      carried.setLeader(
+          outside
+              .apply(request.getPartner(), request.getGateway(), apply.build(), deadline)
+              .getLeader());
+      cut.forEach(chunk -> carried.addSent(ChunkHead.carried(chunk, "")));
+    } catch (Failure failure) {
+      carried.setObstacle(failure.getMessage()).setReached(failure.isTransient());
     }
+    return carried.build();
+  }
+
+  private List<CarriedChunk> toRepository(
+      SendChunksRequest request, List<CutChunk> cut, Deadline deadline) {
     String folder = request.getPassKey().substring(0, request.getPassKey().lastIndexOf('/') + 1);
     return Parallel.map(
         lane,

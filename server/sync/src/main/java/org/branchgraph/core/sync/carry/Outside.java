@@ -2,6 +2,7 @@ package org.branchgraph.core.sync.carry;
 
 import com.google.protobuf.ByteString;
 import org.branchgraph.api.ApplyRequest;
+import org.branchgraph.api.ApplyResult;
 import org.branchgraph.api.PartnerAccess;
 import org.branchgraph.api.RepositoryAccess;
 import org.branchgraph.core.runtime.Deadline;
@@ -14,7 +15,8 @@ public interface Outside {
   /** Makes sure that the partner has lately answered to this token. */
   void reach(PartnerAccess partner, Deadline deadline);
 
-  void apply(PartnerAccess partner, ApplyRequest request, Deadline deadline);
+  /** Tries the gateway first, if that is one of the partner's addresses. */
+  ApplyResult apply(PartnerAccess partner, String gateway, ApplyRequest request, Deadline deadline);
 
   /** Makes sure that the repository is the one in which the caller has stored this pass. */
   void reach(RepositoryAccess repository, String passKey, Deadline deadline);

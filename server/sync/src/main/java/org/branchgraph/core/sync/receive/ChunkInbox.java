@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -123,11 +124,23 @@ public final class ChunkInbox {
         .filter(arrival -> !arrival.missing().isEmpty())
         .forEach(ChunkInbox::requireUnneeded);
     ApplyResult.Builder result = ApplyResult.newBuilder();
+    result.setLeader(leaderOf(origin, parcels.getFirst().chunk()));
     for (Parcel parcel : parcels) {
       Chunk chunk = parcel.chunk();
       result.addChunksBuilder().setRun(chunk.getRun()).setRecords(chunk.getRecords());
     }
     return result.build();
+  }
+
+  /** A sender that goes there next saves its chunks a hop. */
+  private String leaderOf(String origin, Chunk chunk) {
+    CatalogView map = catalog.view();
+    int layer = Arrival.of(map, origin, chunk.getRun()).delivery().getLayer();
+    String leader =
+        layer == 0
+            ? null
+            : router.lastLeaderOf(map.shardAt(Span.of(chunk.getSpan()).position(layer)).getId());
+    return leader == null ? "" : Objects.requireNonNullElse(map.clientAddress(leader), "");
   }
 
   /** Books some steps, in an update that may take so many new layers. */

@@ -125,8 +125,9 @@ public final class LayerWriter {
         batch -> {
           AdminCommand adminCommand =
               AdminCommand.newBuilder().setRewrite(fill.apply(rewrite(), batch.records())).build();
+          // A copy sent to a leader that is merely busy would be logged and stored again.
           return router
-              .leaderCall(batch.shard(), ShardCalls.ADMIN_COMMAND, adminCommand, deadline)
+              .slowLeaderCall(batch.shard(), ShardCalls.ADMIN_COMMAND, adminCommand, deadline)
               .getClock();
         };
     try {

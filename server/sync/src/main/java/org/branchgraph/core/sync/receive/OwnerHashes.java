@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -24,8 +23,8 @@ import org.branchgraph.core.sync.chunk.Probes;
 import org.branchgraph.core.sync.lineage.Runs;
 
 /**
- * One pass over what a chunk has left in its layer. It finds how far each owner's records move the
- * hash that the source knows, and the hashes to store. Safe on a worker.
+ * One pass over a chunk's records and those that they replace. It finds how far each owner's
+ * records move the hash that the source knows, and the hashes to store. Safe on a worker.
  */
 final class OwnerHashes {
   /**
@@ -71,7 +70,7 @@ final class OwnerHashes {
   private Version publishedHash = Version.getDefaultInstance();
 
   /**
-   * @param stored owned records and their owners' hashes, each newest first
+   * @param stored the records and their owners' hashes, each oldest first
    * @param inherited the hash of an inherited record, or an inherited owner's; zero for none
    */
   OwnerHashes(Terms terms, Page stored, Function<ByteString, Sum> inherited) {
@@ -79,20 +78,18 @@ final class OwnerHashes {
     this.inherited = inherited;
     List<Version> versions = new ArrayList<>();
     for (PageCursor record = PageCursor.of(stored); record.valid(); ) {
-      versions.add(record.version());
-      ByteString key = versions.getLast().getKey();
+      ByteString key = record.key();
       Part part = record.part();
-      long hash = record.hash();
+      if (part.isOwned()) {
+        versions.add(record.version());
+      } else if (part == Part.OWNER_HASH) {
+        publishedHash = record.version();
+      }
+      int offset = record.offset();
       record.next();
-      boolean sameOwner =
-          record.valid() && record.hash() == hash && Keys.sameEntity(key, record.key());
-      if (!sameOwner || record.part() != part || !key.equals(record.key())) {
-        Collections.reverse(versions);
-        if (part != Part.OWNER_HASH) {
-          add(key, versions);
-        } else if (versions.getFirst().getStamp() <= terms.published()) {
-          publishedHash = versions.getFirst();
-        }
+      boolean sameOwner = record.valid() && record.hasEntityOf(offset);
+      if (part.isOwned() && !(sameOwner && record.part() == part && key.equals(record.key()))) {
+        add(key, versions);
         versions.clear();
       }
       if (!sameOwner) {

@@ -36,6 +36,7 @@ import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Slice;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
@@ -60,8 +61,9 @@ import org.branchgraph.core.view.ViewReader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one run into its layer. An owner's records, its links among them, go first; then they are
- * read back and checked against the source's hash; only then is the owner's hash stored.
+ * Writes one run into its layer. A chunk's records are checked against the source's hashes, with
+ * the values that they replace. Then they are written, links among them, and only then their
+ * owners' hashes.
  */
 final class RunWriter {
   private final Catalog catalog;
@@ -112,13 +114,14 @@ final class RunWriter {
   ChunkReceipt write(Span span, PackedCargo cargo, Deadline deadline) {
     Page records = cargo.records();
     if (records.getCount() > 0) {
-      Page stored =
-          lookups.inTurn(() -> readBack(span, records, writer.put(records, deadline), deadline));
-      OwnerHashes owners = hash(span, stored, cargo.terms().getSampled(), deadline);
+      Page versions = isFounding() ? records : withPublished(records, deadline);
+      OwnerHashes owners = hash(span, versions, cargo.terms().getSampled(), deadline);
       if (!cargo.terms().getRecut() && !owners.steps.equals(cargo.hashSteps())) {
         throw mismatch(deadline);
       }
-      lookups.inTurn(() -> writer.put(owners.hashes.build(), deadline));
+      Page hashes = owners.hashes.build();
+      lookups.inTurn(() -> writer.put(records, deadline));
+      lookups.inTurn(() -> writer.put(hashes, deadline));
     }
     if (cargo.terms().getUnchangedStopsCount() > 0) {
       List<Version> commits =
@@ -132,7 +135,7 @@ final class RunWriter {
         .build();
   }
 
-  private OwnerHashes hash(Span span, Page stored, boolean sampled, Deadline deadline) {
+  private OwnerHashes hash(Span span, Page versions, boolean sampled, Deadline deadline) {
     boolean cutsFirst = ChunkBounds.cutsOwner(span.getFrom());
     boolean cutsLast = ChunkBounds.cutsOwner(span.getTo());
     ByteString from = span.getFrom();
@@ -146,7 +149,7 @@ final class RunWriter {
 
     Map<ByteString, Sum> below = new HashMap<>();
     if (!inherited.layers().isEmpty()) {
-      List<ByteString> keys = router.lane().offload(() -> terms.inheritedKeys(stored)).await();
+      List<ByteString> keys = router.lane().offload(() -> terms.inheritedKeys(versions)).await();
       Iterator<@Nullable ByteString> values = lookups.values(inherited, keys, deadline);
       for (ByteString key : keys) {
         ByteString value = values.next();
@@ -155,7 +158,7 @@ final class RunWriter {
     }
     return router
         .lane()
-        .offload(() -> new OwnerHashes(terms, stored, key -> below.getOrDefault(key, Sum.ZERO)))
+        .offload(() -> new OwnerHashes(terms, versions, key -> below.getOrDefault(key, Sum.ZERO)))
         .await();
   }
 
@@ -244,7 +247,7 @@ final class RunWriter {
     new LayerWriter(router, branch.getId(), delivery.getEpoch() + 1).fence(deadline);
   }
 
-  /** The records may just have been erased by a run that has displaced this one. */
+  /** A run that has displaced this one may have moved the mirror on. */
   private Failure mismatch(Deadline deadline) {
     Arrival now = Arrival.of(catalog.refresh(deadline), delivery.getOrigin(), run);
     if (!now.isWritable() || now.delivery().getEpoch() != delivery.getEpoch()) {
@@ -313,20 +316,6 @@ final class RunWriter {
     return lookups.versions(spec.build(), List.of(Spans.of(key)), deadline).getFirst();
   }
 
-  /**
-   * As {@link #readBack}, without the record's other pieces. Its owner is cut, so has no hash yet.
-   */
-  private List<Version> readBackPiece(
-      ByteString key, List<Version> sent, long settled, Deadline deadline) {
-    ScanSpec.Builder own =
-        history(settled, sent.getLast().getStamp()).setSince(sent.getFirst().getStamp() - 1);
-    List<Version> versions = new ArrayList<>(versions(key, own, deadline));
-    if (!isFounding()) {
-      versions.addAll(versions(key, history(settled, published).clearHistory(), deadline));
-    }
-    return Keys.part(key).isOwned() ? versions : List.of();
-  }
-
   /** The last trail of each step's owner must be that of its hash. */
   private static List<Version> hashes(List<VersionTrail.HashStep> steps) {
     List<Version> hashes = new ArrayList<>(steps.size());
@@ -340,41 +329,27 @@ final class RunWriter {
     return hashes;
   }
 
-  /**
-   * The versions of the owned records and of their owners' hashes, which lie a few steps on. A new
-   * layer holds nothing but this run, so one scan does for all the keys.
-   */
-  private Page readBack(Span span, Page sent, long settled, Deadline deadline) {
-    ByteString piece = ChunkBounds.pieceKey(span.getTo());
-    if (piece != null) {
-      return Pages.of(
-          readBackPiece(piece, Pages.versions(sent), settled, deadline), ByteString.EMPTY);
-    }
-    List<Span> spans =
-        isFounding()
-            ? List.of(ChunkBounds.records(span))
-            : Lists.transform(OwnerHashes.withHashes(ownedKeys(sent)), Spans::of);
-    ScanSpec.Builder spec = history(settled, Runs.stamp(run));
-    if (!isFounding()) {
-      spec.addStops(published).addAllStops(run.getStopsList());
-    }
-    List<Page> pages = lookups.pages(spec.build(), spans, deadline);
-    PageWriter stored = new PageWriter(Math.toIntExact(Pages.bytes(pages)));
+  /** Puts each owned record's published version before those sent, and adds its owner's hash. */
+  private Page withPublished(Page sent, Deadline deadline) {
+    List<Span> spans = Lists.transform(OwnerHashes.withHashes(ownedKeys(sent)), Spans::of);
+    ScanSpec spec = history(base.top().settledAt(), published).addStops(published).build();
+    List<Page> pages = lookups.inTurn(() -> lookups.pages(spec, spans, deadline));
+    PageWriter all = new PageWriter(Math.toIntExact(Pages.bytes(pages) + sent.bytes()));
+    PageCursor next = PageCursor.of(sent);
     for (Page page : pages) {
-      for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
-        if (counts(record, span)) {
-          stored.add(record);
+      for (PageCursor old = PageCursor.of(page); old.valid(); old.next()) {
+        for (Slice key = Slice.of(old.key());
+            next.valid() && next.compareTo(key) < 0;
+            next.next()) {
+          all.add(next);
         }
+        all.add(old);
       }
     }
-    return stored.build();
-  }
-
-  private boolean counts(PageCursor record, Span span) {
-    Part part = record.part();
-    return part == Part.CONTENT
-        ? record.stamp() <= published || Spans.contains(span, ChunkBounds.of(record.version()))
-        : part.isOwned() || part == Part.OWNER_HASH;
+    for (; next.valid(); next.next()) {
+      all.add(next);
+    }
+    return all.build();
   }
 
   /**

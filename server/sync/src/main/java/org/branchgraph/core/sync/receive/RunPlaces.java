@@ -1,0 +1,78 @@
+package org.branchgraph.core.sync.receive;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import java.util.List;
+import org.branchgraph.api.Run;
+import org.branchgraph.api.RunPlace;
+import org.branchgraph.core.branch.BranchNames;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.sync.lineage.Copies;
+import org.branchgraph.core.sync.lineage.RunVerdict;
+import org.branchgraph.core.sync.lineage.Runs;
+
+/**
+ * Tells a sender which nodes will store its runs, so that it can keep a queue for each. New mirrors
+ * get their layers here, all in one update, which deals them out evenly.
+ */
+public record RunPlaces(Catalog catalog, ChunkInbox inbox, String origin, Deadline deadline) {
+  private static final int RUNS_MAX = 1024;
+
+  public List<RunPlace> of(List<Run> runs) {
+    if (runs.size() > RUNS_MAX || !runs.stream().allMatch(Run::getDirect)) {
+      throw INVALID_ARGUMENT.because("one call may place 1,024 runs, and only of a direct sync");
+    }
+    for (Run run : runs) {
+      Runs.check(run);
+      BranchNames.check("mirror", Runs.mirrorName(origin, run));
+    }
+    CatalogView before = catalog.view();
+    List<Run> founding =
+        runs.stream()
+            .distinct()
+            .filter(run -> lacksLayer(Arrival.of(before, origin, run)))
+            .toList();
+    if (!founding.isEmpty()) {
+      inbox.book(
+          founding.size(),
+          deadline,
+          bookings ->
+              founding.forEach(run -> bookings.admit(bookings.arrival(origin, run), false)));
+    }
+    CatalogView after = catalog.view();
+    return runs.stream().map(run -> placeOf(Arrival.of(after, origin, run))).toList();
+  }
+
+  private static boolean lacksLayer(Arrival arrival) {
+    return !arrival.isPlaced() && arrival.verdict() instanceof RunVerdict.Found;
+  }
+
+  private static RunPlace placeOf(Arrival arrival) {
+    if (arrival.isPlaced()) {
+      return placeOf(arrival.catalog(), arrival.delivery().getLayer());
+    }
+    return arrival.verdict() instanceof RunVerdict.Extend(Copies.Held held)
+        ? placeOf(arrival.catalog(), held.layer())
+        : RunPlace.getDefaultInstance();
+  }
+
+  private static RunPlace placeOf(CatalogView catalog, int layer) {
+    RunPlace.Builder place = RunPlace.newBuilder();
+    for (Shard shard : catalog.shardsOf(layer)) {
+      if (catalog.get(CatalogTable.NODES, shard.getMembers(0).getNode()) instanceof NodeRow node) {
+        place
+            .addPartsBuilder()
+            .setFirstHash((int) Math.max(0, shard.getFrom() - Keys.firstPosition(layer)))
+            .setNode(node.getClientAddress())
+            .setLanes(node.getShardLanes());
+      }
+    }
+    return place.build();
+  }
+}
