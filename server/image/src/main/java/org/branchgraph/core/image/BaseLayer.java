@@ -35,10 +35,11 @@ final class BaseLayer {
 
   /** How much of the cluster a build may take. */
   enum Effort {
-    /** As {@link #FEW_NODES}, and each scan rests for as long as it took. */
+    /** Each leader scans in its share for background work. */
     GENTLE,
+    /** At full speed, for a query that waits. */
     FEW_NODES,
-    /** Every leader scans its shards at the same time. */
+    /** Every leader scans its shards at full speed. */
     ALL_NODES
   }
 
@@ -47,7 +48,6 @@ final class BaseLayer {
 
   private static final int SCANS_MIN = 4;
   private static final long CALL_MILLIS = 20_000;
-  private static final long REST_MILLIS_MAX = 1000;
 
   final ImageSubject subject;
   private final Lane lane;
@@ -117,21 +117,17 @@ final class BaseLayer {
         ExtractRequest.newBuilder().setLayout(ImageLayout.newBuilder().setStamp(stamp));
     Sample sample = new Sample(subject.getKind());
     while (!sample.isEnough()) {
-      sample.add(extract(nowhere, new HashRange(sample.next(), Spans.HASHES), false));
+      sample.add(extract(nowhere, new HashRange(sample.next(), Spans.HASHES)));
     }
     return sample;
   }
 
-  /**
-   * @param gently it then rests for as long as the call took, so that a busy replica is asked less
-   */
-  Extract extract(ExtractRequest.Builder shell, HashRange hashes, boolean gently) {
+  Extract extract(ExtractRequest.Builder shell, HashRange hashes) {
     ExtractRequest request =
         shell.setSubject(subject).setFrom(hashes.from()).setTo(hashes.to()).build();
     long position = Keys.firstPosition(subject.getLayer()) + hashes.from();
     Deadline deadline = lane.deadline(CALL_MILLIS);
-    Extract extract =
-        router.routed(
+    return router.routed(
             deadline,
             map -> {
               if (!ImagedLayers.isCurrent(map, subject)) {
@@ -140,8 +136,6 @@ final class BaseLayer {
               int shard = map.shardAt(position).getId();
               return router.slowLeaderCall(shard, ImageCalls.EXTRACT, request, deadline);
             });
-    lane.sleep(gently ? Math.min(REST_MILLIS_MAX, CALL_MILLIS - deadline.millisLeft()) : 0);
-    return extract;
   }
 
   /**

@@ -1,5 +1,7 @@
 package org.branchgraph.core.image;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.BytesValue;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -17,13 +19,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends one lane's reads of inherited entities to the holders of one image. Those that it makes of
  * one part within a turn share a call. Whatever a holder does not answer soon is asked of the
- * shards. Nothing here waits.
+ * shards, and so is all else of its part until it does answer. Both draw on one budget, so that an
+ * overload cannot move the load to the shards. Nothing here waits.
  */
 final class EntityReads {
   private static final int READS_PER_CALL = 64;
 
   /** A holder that takes longer is passed over until it answers again. */
   private static final long CALL_MILLIS = 300;
+
+  /** Later than any answer that a healthy holder has gathered with others. */
+  private static final long LATE_NANOS_MIN = 8_000_000;
+
+  /** When all answers are slow, none is late. */
+  private static final int TIMES_THE_MEDIAN = 2;
+
+  /** Each answer moves the median's estimate by one part in so many. */
+  private static final int MEDIAN_STEPS = 32;
+
+  /** A lane that was itself held up for longer may have the answer in its socket. */
+  private static final long OVERSLEPT_MILLIS = 2;
 
   private record Read(Promise<PointAnswer> result, Supplier<Promise<PointAnswer>> fromShards) {}
 
@@ -34,6 +49,12 @@ final class EntityReads {
 
   /** By part, the calls that are being gathered. */
   private @Nullable Call[] open = {};
+
+  /** The holders of the calls that are late and still unanswered. */
+  private final Multiset<String> overdue = HashMultiset.create();
+
+  /** Of the answers' times. Unlike their mean, it is not moved by a stalled holder. */
+  private long medianNanos = LATE_NANOS_MIN / TIMES_THE_MEDIAN;
 
   EntityReads(Router router, Directory directory) {
     this.router = router;
@@ -69,17 +90,32 @@ final class EntityReads {
     int part = HashRange.partOf(hash, open.length);
     if (open[part] instanceof Call call && !call.sent && call.reads.size() < READS_PER_CALL) {
       return call;
-    } else if (!directory.isUsable(layout.getHolders(part))) {
+    }
+    String holder = layout.getHolders(part);
+    if (!directory.isUsable(holder) || (overdue.contains(holder) && tryHedge())) {
       return null;
     }
     Call call = new Call(layout, part);
     open[part] = call;
-    lane.atEndOfTurn(call);
+    lane.atEndOfTurn(call::send);
     return call;
   }
 
+  private boolean tryHedge() {
+    boolean allowed = hedging.mayHedge();
+    if (allowed) {
+      hedging.noteHedge();
+    }
+    return allowed;
+  }
+
+  private void noteAnswer(long tookNanos) {
+    hedging.noteReply(tookNanos);
+    medianNanos += Long.signum(tookNanos - medianNanos) * (1 + medianNanos / MEDIAN_STEPS);
+  }
+
   /** Takes reads until the end of the lane's turn. */
-  private final class Call implements Runnable {
+  private final class Call implements Lane.Timeout {
     private final ImageLayout layout;
     private final String holder;
     private final EntityCall request;
@@ -87,6 +123,9 @@ final class EntityReads {
     private long lastStamp;
     private boolean sent;
     private boolean hedged;
+    private boolean late;
+    private boolean rechecked;
+    private long dueNanos;
 
     Call(ImageLayout layout, int part) {
       this.layout = layout;
@@ -101,32 +140,51 @@ final class EntityReads {
       lastStamp = stamp;
     }
 
-    @Override
-    public void run() {
+    void send() {
       sent = true;
       if (!reads.isEmpty()) {
         long sentNanos = lane.nanos();
         Promise<BytesValue> reply =
             directory.call(holder, ImageCalls.READ, request.request(), lane.deadline(CALL_MILLIS));
         reply.onDone(done -> conclude(done, sentNanos));
-        hedging.doneOrLate(reply).onDone(unused -> hedgeUnlessDone(reply));
+        checkIn(Math.ceilDiv(Math.max(LATE_NANOS_MIN, TIMES_THE_MEDIAN * medianNanos), 1_000_000));
       }
     }
 
-    private void hedgeUnlessDone(Promise<BytesValue> reply) {
-      if (!reply.isDone() && hedging.mayHedge()) {
-        hedging.noteHedge();
+    private void checkIn(long millis) {
+      dueNanos = lane.nanos() + millis * 1_000_000;
+      lane.schedule(millis, this);
+    }
+
+    @Override
+    public boolean isNeeded() {
+      return !reads.isEmpty();
+    }
+
+    @Override
+    public void run() {
+      if (!isNeeded()) {
+        return;
+      } else if (!rechecked && lane.nanos() - dueNanos > OVERSLEPT_MILLIS * 1_000_000) {
+        rechecked = true;
+        checkIn(1);
+        return;
+      }
+      late = true;
+      overdue.add(holder);
+      if (tryHedge()) {
         reads.forEach(this::askShards);
         hedged = true;
       }
     }
 
     private void conclude(Promise<BytesValue> reply, long sentNanos) {
+      overdue.remove(holder, late ? 1 : 0);
       // After a revival, the cache must not be filled from an image that was made before it.
       if (reply.failure() != null || !directory.isCurrent()) {
         reads.forEach(this::askShards);
       } else {
-        hedging.noteReply(lane.nanos() - sentNanos);
+        noteAnswer(lane.nanos() - sentNanos);
         distribute(reply.await().getValue().asReadOnlyByteBuffer());
       }
       reads.clear();

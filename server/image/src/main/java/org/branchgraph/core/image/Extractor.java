@@ -1,5 +1,6 @@
 package org.branchgraph.core.image;
 
+import org.branchgraph.core.runtime.Pacer;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -26,8 +27,15 @@ final class Extractor {
   private static final int PAGES_PER_CALL = 4;
   private static final int PAGE_BYTES = 1 << 20;
 
+  /** The pacer cuts a rest short that would pay for more. */
+  private static final long WORK_NANOS_PER_REST = 20_000_000;
+
+  /** So many end before the keeper gives the call up. */
+  private static final int RESTS_MAX = 16;
+
   private final Lane lane;
   private final Holders holders;
+  private final Pacer pacer;
   private final Replicas replicas;
   private final HeapBudget heap;
 
@@ -36,6 +44,7 @@ final class Extractor {
     this.heap = heap;
     lane = rpc.lane();
     holders = new Holders(rpc);
+    pacer = rpc.pacer();
   }
 
   Extract extract(int shard, ExtractRequest request) {
@@ -47,7 +56,9 @@ final class Extractor {
             : new LinkPacker(
                 kind == ImageKind.INCOMING ? Part.IN : Part.OUT, layout.getBoundsList());
     try (Account memory = heap.openForExtras()) {
+      long beganNanos = lane.nanos();
       Extract.Builder reply = scan(replicas.get(shard), request, packer, memory);
+      long scanNanos = lane.nanos() - beganNanos;
       if (layout.getHoldersCount() == 0) {
         return reply.setSample(packer.chunk(0)).build();
       }
@@ -67,6 +78,10 @@ final class Extractor {
               reply.addFailedParts(part);
             }
           });
+      if (request.getPaced()) {
+        int rests = Math.clamp(scanNanos / WORK_NANOS_PER_REST, 1, RESTS_MAX);
+        IntStream.range(0, rests).forEach(_ -> pacer.rest(lane, scanNanos / rests));
+      }
       return reply.build();
     }
   }

@@ -352,10 +352,12 @@ final class KeptImage {
   /** Copies the layer to the parts that were placed. Those that fail are missing afterwards. */
   void fill(Effort effort) {
     try {
-      if (effort == Effort.ALL_NODES) {
-        base.onAllNodes(pieces(), Piece::hashes, piece -> copy(piece, false));
+      boolean paced = effort == Effort.GENTLE;
+      // Earlier releases do not pace their scans.
+      if (effort == Effort.FEW_NODES || (paced && !Placement.hasSuccession(base.catalog()))) {
+        base.inParallel(pieces(), piece -> copy(piece, paced));
       } else {
-        base.inParallel(pieces(), piece -> copy(piece, effort == Effort.GENTLE));
+        base.onAllNodes(pieces(), Piece::hashes, piece -> copy(piece, paced));
       }
       base.requireKept(shape.getStamp());
       forEach(KeptPart::isFilling, part -> part.seal(part.hashes().from(), part.hashes().to()));
@@ -427,7 +429,7 @@ final class KeptImage {
     return pieces;
   }
 
-  private void copy(Piece piece, boolean gently) {
+  private void copy(Piece piece, boolean paced) {
     HashRange rest = piece.hashes();
     try {
       while (!rest.isEmpty() && piece.receivers().stream().anyMatch(KeptPart::isFilling)) {
@@ -436,8 +438,8 @@ final class KeptImage {
                 .setLayout(
                     layoutOf(part -> piece.receivers().contains(part) ? part.holder : "")
                         .clearWindows())
-                .setWithRoster(roster.isGathering());
-        Extract extract = base.extract(request, rest, gently);
+                .setPaced(paced).setWithRoster(roster.isGathering());
+        Extract extract = base.extract(request, rest);
         roster.gather(extract);
         extract.getFailedPartsList().forEach(part -> parts.get(part).lose());
         rest = new HashRange(extract.getNext(), rest.to());

@@ -1,5 +1,6 @@
 package org.branchgraph.sim.image;
 
+import org.branchgraph.core.shard.ShardCalls;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -308,6 +309,66 @@ class EntityImageTest {
             assertThat(world.millis() - began).isLessThan(100);
           }
         });
+  }
+
+  @Test
+  void aHolderThatStallsCostsItsFirstReadTenMillisecondsAndTheOthersNothing() {
+    Seeds.run(
+        2,
+        world -> {
+          River river = River.withRoomForEntities(world, HOUR);
+          SimBranch fork = river.settledFork();
+          awaitImage(river, fork);
+          SimNode holder = river.nodeAt(layoutAt(river, river.leaderOf(fork)).getHolders(0));
+          long usual = timeReads(river, fork, 300).getLast();
+          world.network().tap((from, to, frame) -> to.equals(holder.address()) && Frames.calls(frame, ImageCalls.READ) ? 250 : 0);
+
+          List<Long> millis = timeReads(river, fork, 40);
+
+          assertThat(millis.getLast()).isBetween(8L, usual + 12);
+          assertThat(millis.get(36)).isLessThan(8);
+        });
+  }
+
+  @Test
+  void whenAllHoldersAreLateFewReadsGoToTheShards() {
+    Seeds.run(
+        2,
+        world -> {
+          River river = River.withRoomForEntities(world, HOUR);
+          SimBranch fork = river.settledFork();
+          awaitImage(river, fork);
+          int[] calls = {0, 0};
+          world
+              .network()
+              .tap(
+                  (from, to, frame) -> {
+                    boolean ofHolder = Frames.calls(frame, ImageCalls.READ);
+                    calls[0] += ofHolder ? 1 : 0;
+                    calls[1] += Frames.calls(frame, ShardCalls.POINT_READS) ? 1 : 0;
+                    return ofHolder ? world.random().nextInt(10, 100) : 0;
+                  });
+
+          Promise.awaitAll(
+              Stream.generate(() -> world.start(() -> timeReads(river, fork, 100))).limit(50).toList());
+
+          assertThat(calls[0]).isGreaterThan(1000);
+          assertThat(calls[1]).isLessThan(150 + calls[0] / 5);
+        });
+  }
+
+  /** Of reads one after another, the shortest first. */
+  private static List<Long> timeReads(River river, SimBranch fork, int reads) {
+    List<Long> millis = new ArrayList<>();
+    SimTransaction tx = fork.weak();
+    for (int i = 0; i < reads; i++) {
+      long began = river.world.millis();
+      assertThat(tx.get(get(List.of(river.anyReach()), false)).getFirst().hasEntity()).isTrue();
+      millis.add(river.world.millis() - began);
+    }
+    tx.rollback();
+    Collections.sort(millis);
+    return millis;
   }
 
   @Test
