@@ -1,5 +1,10 @@
 package org.branchgraph.core.image;
 
+import java.util.List;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.ContainerPointer;
+import org.branchgraph.core.runtime.Invariants;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -19,7 +24,7 @@ import org.roaringbitmap.RoaringBitmap;
  * Which entities a layer has, in so few bytes that every gateway can keep it. Most edits need to
  * know no more than that of what they inherit.
  *
- * <p>Ids such as {@code reach/1} to {@code reach/900000} are listed as ranges of numbers. Of any
+ * <p>Ids such as {@code reach/1} to {@code reach/900000} are listed as ranges of numbers, and where those have many gaps, with a bit for each number. Of any
  * other entity, and of a large one, it has only the hash, and then says that it does not know. So
  * both "exists" and "does not exist" are exact.
  */
@@ -29,6 +34,21 @@ final class EntityRoster {
 
   /** Fewer ids of one scan take less room as hashes. */
   private static final int SERIES_MIN = 8;
+
+  /** A slice of so many numbers takes at most a page. */
+  private static final long SLICE_NUMBERS = 1 << 23;
+
+  private static final long PAGE_BYTES = SLICE_NUMBERS / Byte.SIZE;
+
+  /** For its key, its entry and its bitmap's objects. */
+  private static final int SERIES_BYTES = 128;
+
+  /**
+   * Part of one set.
+   *
+   * @param series null for the unknown hashes
+   */
+  record Slice(@Nullable SplitId series, long from, long to) {}
 
   /** By stem, and the high half of the number. */
   private final Map<SplitId, RoaringBitmap> series = new LinkedHashMap<>();
@@ -80,8 +100,10 @@ final class EntityRoster {
     unknownHashes.add((int) hash);
   }
 
-  void forget(SplitId id) {
-    if (series.containsKey(seriesOf(id))) {
+  /** For a roster of the changes to another. */
+  void forget(SplitId id, EntityRoster original) {
+    if (original.series.containsKey(seriesOf(id))) {
+      series.computeIfAbsent(seriesOf(id), unused -> new RoaringBitmap());
       changed.computeIfAbsent(seriesOf(id), unused -> new RoaringBitmap()).add((int) id.number());
     } else {
       forget(id.hash());
@@ -119,8 +141,58 @@ final class EntityRoster {
   long heapBytes() {
     return unknownHashes.getLongSizeInBytes()
         + series.entrySet().stream()
-            .mapToLong(each -> each.getKey().stem().length() + each.getValue().getLongSizeInBytes())
+            .mapToLong(each -> bytesOf(each.getKey()) + each.getValue().getLongSizeInBytes())
             .sum();
+  }
+
+  boolean listsMost() {
+    return series.values().stream().mapToLong(RoaringBitmap::getLongCardinality).sum()
+        > unknownHashes.getLongCardinality();
+  }
+
+  private static long bytesOf(@Nullable SplitId series) {
+    return series == null ? 0 : SERIES_BYTES + series.stem().length();
+  }
+
+  /** Compresses it, and divides it into at least one {@link #page}. It must not change later. */
+  List<List<Slice>> paginate() {
+    Map<Slice, Long> sizes = new LinkedHashMap<>();
+    slice(null, unknownHashes, sizes);
+    series.forEach((start, lows) -> slice(start, lows, sizes));
+    List<List<Slice>> pages = new ArrayList<>(List.of(new ArrayList<>()));
+    long bytes = 0;
+    for (Map.Entry<Slice, Long> slice : sizes.entrySet()) {
+      if (bytes >= PAGE_BYTES) {
+        pages.add(new ArrayList<>());
+        bytes = 0;
+      }
+      pages.getLast().add(slice.getKey());
+      bytes += slice.getValue();
+    }
+    return pages;
+  }
+
+  private static void slice(@Nullable SplitId series, RoaringBitmap set, Map<Slice, Long> sizes) {
+    set.runOptimize();
+    set.trim();
+    for (ContainerPointer block = set.getContainerPointer(); block.getContainer() != null; block.advance()) {
+      long from = ((long) block.key() << Character.SIZE) / SLICE_NUMBERS * SLICE_NUMBERS;
+      Slice slice = new Slice(series, from, from + SLICE_NUMBERS);
+      sizes.put(
+          slice,
+          sizes.getOrDefault(slice, bytesOf(series)) + Long.BYTES + block.getContainer().getSizeInBytes());
+    }
+  }
+
+  RosterMessage page(List<Slice> slices) {
+    EntityRoster page = new EntityRoster();
+    for (Slice slice : slices) {
+      SplitId start = slice.series();
+      RoaringBitmap whole = start == null ? unknownHashes : Invariants.present(series.get(start), "a slice's series");
+      (start == null ? page.unknownHashes : page.series.computeIfAbsent(start, _ -> new RoaringBitmap()))
+          .or(whole.selectRange(slice.from(), slice.to()));
+    }
+    return page.toMessage().build();
   }
 
   RosterMessage.Builder toMessage() {

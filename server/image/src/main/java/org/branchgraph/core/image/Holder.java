@@ -204,7 +204,7 @@ final class Holder {
     while (leases.get(name) instanceof Lease lease && !lease.end().passed()) {
       long silentMillis = LEASE_MILLIS - lease.end().millisLeft();
       boolean isOrphan = silentMillis >= SILENCE_MILLIS;
-      if (isOrphan && part(name).isSealed() && Placement.hasSuccession(catalog.view())) {
+      if (isOrphan && part(name).isSealed() && Placement.isUpgraded(catalog.view())) {
         ImageDemand.Builder call = ImageDemand.newBuilder().setSubject(lease.terms().getSubject());
         if (ImagedLayers.isCurrent(catalog.view(), call.getSubject())) {
           rpc.lane()

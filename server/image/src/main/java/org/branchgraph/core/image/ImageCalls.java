@@ -29,6 +29,8 @@ public final class ImageCalls {
 
   static final Method<ImageSubject, RosterMessage> ROSTER =
       new Method<>("image.roster", ImageSubject.parser(), RosterMessage.parser());
+  static final Method<RosterPage, RosterMessage> ROSTER_PAGE =
+      new Method<>("image.roster-page", RosterPage.parser(), RosterMessage.parser());
   static final Method<ImageSubject, HeldParts> FIND =
       new Method<>("image.find", ImageSubject.parser(), HeldParts.parser());
   static final Method<AdoptPart, Empty> ADOPT =

@@ -3,15 +3,18 @@ package org.branchgraph.core.image;
 import java.util.function.LongConsumer;
 
 /**
- * Divides a node's memory for inherited data between its own cache and the parts that it holds for
- * others. Thread-safe.
+ * Divides a node's memory for inherited data between its own cache, a roster, and the parts that it holds for others. Thread-safe.
  */
 final class ImageMemory {
   /** The cache is emptied whenever its size changes, so memory moves in few, large shares. */
   private static final int SHARES = 16;
 
   private static final int SHARES_OF_A_LEADER = 4;
-  private static final int ROSTERS_PER_SHARE = 4;
+  private static final int RESERVES_PER_SHARE = 4;
+  private static final int SHARES_OF_A_ROSTER = 4;
+
+  /** A roster lies in the heap, and may take one part in so many. */
+  private static final int ROSTERS_PER_HEAP = 12;
 
   private final long cacheBytes;
   private final long holderBytes;
@@ -20,6 +23,10 @@ final class ImageMemory {
   private boolean leadsForks;
   private long heldBytes;
   private long cachedBytes;
+  private long heapBytes = Long.MAX_VALUE;
+
+  /** Beyond {@link #rosterBytesReserved}. */
+  private long rosterBytes;
 
   /**
    * @param cacheBytes the limit for both together
@@ -34,8 +41,28 @@ final class ImageMemory {
   }
 
   /** What the cache always leaves for a {@link EntityRoster}. */
-  long rosterBytes() {
-    return shareBytes / ROSTERS_PER_SHARE;
+  long rosterBytesReserved() {
+    return shareBytes / RESERVES_PER_SHARE;
+  }
+
+  synchronized void setHeapBytes(long bytes) {
+    heapBytes = bytes;
+  }
+
+  /** An edit that it answers saves as much as a hit in the cache, for a bit in place of a page. */
+  synchronized long rosterBytesMax() {
+    return Math.min(SHARES_OF_A_ROSTER * shareBytes, heapBytes / ROSTERS_PER_HEAP);
+  }
+
+  /** Makes room for a roster in place of the last, unless parts have taken it. */
+  synchronized boolean tryFitRoster(long bytes) {
+    long more = Math.max(0, bytes - rosterBytesReserved());
+    if (bytes > rosterBytesMax() || heldBytes + more > capacity(false)) {
+      return false;
+    }
+    rosterBytes = more;
+    fitCache();
+    return true;
   }
 
   /** The cache's size on a node that holds nothing. */
@@ -54,7 +81,7 @@ final class ImageMemory {
 
   /** The most that the cache and the present parts can take together. */
   synchronized long limitBytes() {
-    return Math.max(cacheBytes, cachedBytes + heldBytes);
+    return Math.max(cacheBytes, cachedBytes + heldBytes + rosterBytes);
   }
 
   synchronized void setLeadsForks(boolean leads) {
@@ -67,7 +94,7 @@ final class ImageMemory {
   }
 
   synchronized boolean tryTake(long bytes) {
-    if (heldBytes + bytes > capacity(leadsForks)) {
+    if (heldBytes + bytes > Math.min(capacity(leadsForks), capacity(false) - rosterBytes)) {
       return false;
     }
     heldBytes += bytes;
@@ -81,11 +108,11 @@ final class ImageMemory {
   }
 
   private void fitCache() {
-    long borrowed = Math.max(0, heldBytes - (leadsForks ? 0 : holderBytes - cacheBytes));
+    long borrowed = Math.max(0, heldBytes + rosterBytes - (leadsForks ? 0 : holderBytes - cacheBytes));
     long left = Math.max(shareBytes, cacheBytes - Math.ceilDiv(borrowed, shareBytes) * shareBytes);
     if (left != cachedBytes) {
       cachedBytes = left;
-      resizeCache.accept(left - rosterBytes());
+      resizeCache.accept(left - rosterBytesReserved());
     }
   }
 }

@@ -126,7 +126,7 @@ public final class ImageReader implements LayerImages {
     EntityReads reads = readsOf(layer.id());
     RosterCopy.Held held =
         reads == null ? null : roster.at(layer.stamp(), reads.directory(), rpc.lane());
-    int bytes = held == null ? UNKNOWN : held.roster().bodyBytes(id, hash, held.bodyBytesMax());
+    int bytes = held == null ? UNKNOWN : held.bodyBytes(id, hash);
     if (reads != null && bytes != UNKNOWN) {
       counts.checks.increment();
       reads.directory().keepInUse(1);

@@ -21,7 +21,7 @@ import org.branchgraph.core.view.ViewReader;
 public final class Images {
   private final ImageMemory memory;
   private final Holder holder;
-  private final RosterCopy roster = new RosterCopy();
+  private final RosterCopy roster;
   private final ImageCounts counts = new ImageCounts();
   private final Map<Lane, ImageReader> readers = new HashMap<>();
 
@@ -29,6 +29,7 @@ public final class Images {
   public Images(InheritedCache cache, long holderBytes) {
     memory = new ImageMemory(cache.bytesMax(), holderBytes, cache::resize);
     holder = new Holder(memory);
+    roster = new RosterCopy(memory);
   }
 
   /** Call it once for each lane. */
@@ -40,6 +41,7 @@ public final class Images {
       HeapBudget heap,
       Transactions transactions,
       Replicas replicas) {
+    memory.setHeapBytes(heap.heapBytes());
     ImageReader images = new ImageReader(rpc, router, heap, holder, roster, counts);
     transactions.walkWith(images::linksFor);
     reader.useImages(images);
@@ -74,6 +76,9 @@ public final class Images {
                 keepers.get(subject) instanceof Keeper keeper
                     ? keeper.roster()
                     : RosterMessage.getDefaultInstance()));
+    rpc.serve(
+        ImageCalls.ROSTER_PAGE,
+        (slot, request) -> keepers.computeIfAbsent(request.getSubject(), begin).rosterPage(request));
     rpc.serveSteps(
         ImageCalls.DEMAND,
         (slot, demand) -> {

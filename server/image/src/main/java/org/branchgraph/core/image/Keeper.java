@@ -207,7 +207,7 @@ final class Keeper {
       return false;
     }
     KeptImage found =
-        new KeptImage(base, holders, orphan.stamp(), orphan.cut(), memory.rosterBytes());
+        new KeptImage(base, holders, orphan.stamp(), orphan.cut(), memory);
     found.takeOver(orphan);
     entities = orphan.cut().entities();
     failures = 0;
@@ -222,7 +222,14 @@ final class Keeper {
   }
 
   RosterMessage roster() {
-    return image == null ? RosterMessage.getDefaultInstance() : image.roster();
+    return image == null ? RosterMessage.getDefaultInstance() : image.roster().published();
+  }
+
+  RosterMessage rosterPage(RosterPage request) {
+    if (image == null || image.shape().getImage() != request.getImage()) {
+      throw UNAVAILABLE.because("that image is no longer kept here");
+    }
+    return image.roster().page(request.getPage());
   }
 
   private void count(ImageDemand demand) {
@@ -296,7 +303,7 @@ final class Keeper {
   private void reorder(KeptImage standing) {
     long beganNanos = lane.nanos();
     Sample.Cut cut = standing.cut().depthFirst(memory.capacity(false));
-    KeptImage copy = new KeptImage(base, holders, standing.shape().getStamp(), cut, 0);
+    KeptImage copy = new KeptImage(base, holders, standing.shape().getStamp(), cut, memory);
     try {
       if (!copy.place()) {
         throw UNAVAILABLE.because("fewer than " + copy.parts() + " nodes have room for a part");
@@ -381,7 +388,7 @@ final class Keeper {
       missed = 0;
     } else if ((effort != Effort.GENTLE || image != null || isBuildEarned())
         && !(isMostlyLost() && takeOver())) {
-      KeptImage built = new KeptImage(base, holders, stamp, cut(sample), memory.rosterBytes());
+      KeptImage built = new KeptImage(base, holders, stamp, cut(sample), memory);
       try {
         placeAndFill(built, effort);
       } catch (Failure failure) {
@@ -493,7 +500,7 @@ final class Keeper {
   /** Keeps the image until a keeper that ranks higher has a whole one. */
   private void handOver(KeptImage built) {
     ImageDemand offer = ImageDemand.newBuilder().setSubject(base.subject).setOrphaned(true).build();
-    if (!Placement.hasSuccession(base.catalog())) {
+    if (!Placement.isUpgraded(base.catalog())) {
       discard();
     } else if (holders.askKeepers(base.catalog(), offer) instanceof ImageLayout other
         && other.getImage() != built.shape().getImage()

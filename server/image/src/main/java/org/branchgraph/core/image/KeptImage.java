@@ -184,13 +184,13 @@ final class KeptImage {
   /** Parts were moved off these. */
   private final Set<String> shunnedHosts = new HashSet<>();
 
-  KeptImage(BaseLayer base, Holders holders, long stamp, Sample.Cut cut, long rosterBytes) {
+  KeptImage(BaseLayer base, Holders holders, long stamp, Sample.Cut cut, ImageMemory memory) {
     this.base = base;
     this.holders = holders;
     this.cut = cut;
     lane = holders.rpc().lane();
     nextMove = lane.deadline(0);
-    roster = new KeptRoster(hasEntities() ? rosterBytes : 0);
+    roster = new KeptRoster(memory, hasEntities() ? memory.rosterBytesMax() : 0);
     shape =
         ImageLayout.newBuilder()
             .setImage(lane.random().nextLong())
@@ -205,11 +205,15 @@ final class KeptImage {
 
   ImageLayout.Builder layout() {
     return layoutOf(part -> part.sealed ? part.holder : part.former)
-        .setRosterStamps(roster().getStamps());
+        .setRosterStamps(roster.published().getStamps()).setRosterBytes(roster.published().getHeapBytes());
   }
 
-  RosterMessage roster() {
-    return roster.published();
+  KeptRoster roster() {
+    return roster;
+  }
+
+  private void publishRoster(boolean whole) {
+    roster.publish(shape, whole, Placement.isUpgraded(base.catalog()), lane);
   }
 
   private ImageLayout.Builder layoutOf(Function<KeptPart, String> holder) {
@@ -354,14 +358,14 @@ final class KeptImage {
     try {
       boolean paced = effort == Effort.GENTLE;
       // Earlier releases do not pace their scans.
-      if (effort == Effort.FEW_NODES || (paced && !Placement.hasSuccession(base.catalog()))) {
+      if (effort == Effort.FEW_NODES || (paced && !Placement.isUpgraded(base.catalog()))) {
         base.inParallel(pieces(), piece -> copy(piece, paced));
       } else {
         base.onAllNodes(pieces(), Piece::hashes, piece -> copy(piece, paced));
       }
       base.requireKept(shape.getStamp());
       forEach(KeptPart::isFilling, part -> part.seal(part.hashes().from(), part.hashes().to()));
-      roster.publish(shape, missingParts() == 0);
+      publishRoster(missingParts() == 0);
     } finally {
       parts.stream().filter(KeptPart::isFilling).forEach(KeptPart::release);
     }
@@ -406,7 +410,7 @@ final class KeptImage {
   /** For the parts that were taken over. One that fails is lost, and its next fill is gathered. */
   void gatherRoster() {
     forEach(part -> part.sealed && roster.isGathering(), KeptPart::list);
-    roster.publish(shape, missingParts() == 0);
+    publishRoster(missingParts() == 0);
   }
 
   /** Shuffled, since the shards of one node and the pieces of one part are neighbours. */
@@ -494,7 +498,7 @@ final class KeptImage {
     forEach(part -> part.sealed, part -> part.sendMarks(part.marks.size()));
     shape.addWindows(
         later ? widest.toBuilder().setUntil(target) : widest.toBuilder().setFrom(target));
-    roster.publish(shape, false);
+    publishRoster(false);
     return true;
   }
 

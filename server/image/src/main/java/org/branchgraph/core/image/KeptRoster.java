@@ -1,5 +1,8 @@
 package org.branchgraph.core.image;
 
+import java.util.List;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Lane;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
@@ -9,26 +12,37 @@ import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Part;
 import org.jspecify.annotations.Nullable;
 
-/** The roster of one image, as its keeper gathers it and extends it to each new window. */
+/**
+ * The roster of one image, as its keeper gathers it and extends it to each new window. That of the
+ * image's own stamp may be large, and is fetched once, in pages. What has changed since is small.
+ */
 final class KeptRoster {
   /** An entity whose props may have grown by more within one window is no longer listed. */
   private static final int GROWTH_BYTES_MAX = 1024;
 
-  /** While it is gathered, ranges still have their gaps, and take so many times the room. */
-  private static final int DRAFT_GROWTH = 8;
+  /** Measuring a large draft takes longer than adding to it. */
+  private static final int MEASUREMENTS_PER_LIMIT = 16;
 
   private static final int MESSAGE_BYTES_MAX = 4 << 20;
 
+  private final ImageMemory memory;
   private final long bytesMax;
+  private final EntityRoster changes = new EntityRoster();
 
   /** Null once it has become too large. */
   private @Nullable EntityRoster draft;
 
-  private boolean gathered;
+  /** Empty until all of the layer has been gathered. */
+  private List<List<EntityRoster.Slice>> pages = List.of();
+
+  private long draftBytes;
+  private long unmeasuredBytes;
+  private boolean extended = true;
   private RosterMessage published = RosterMessage.getDefaultInstance();
 
   /** With a limit of 0 there is none. */
-  KeptRoster(long bytesMax) {
+  KeptRoster(ImageMemory memory, long bytesMax) {
+    this.memory = memory;
     this.bytesMax = bytesMax;
     draft = bytesMax == 0 ? null : new EntityRoster();
   }
@@ -37,18 +51,26 @@ final class KeptRoster {
     return published;
   }
 
+  RosterMessage page(int page) {
+    return Invariants.present(draft, "a published roster").page(pages.get(page));
+  }
+
   boolean isExtended() {
-    return draft != null;
+    return draft != null && extended;
   }
 
   boolean isGathering() {
-    return draft != null && !gathered;
+    return draft != null && pages.isEmpty();
   }
 
   void gather(Extract extract) {
-    if (draft != null && extract.hasRoster()) {
+    if (draft != null && pages.isEmpty() && extract.hasRoster()) {
       draft.addAll(extract.getRoster());
-      draft = draft.heapBytes() > DRAFT_GROWTH * bytesMax ? null : draft;
+      unmeasuredBytes += extract.getRoster().getSerializedSize();
+      if (unmeasuredBytes > bytesMax / MEASUREMENTS_PER_LIMIT) {
+        unmeasuredBytes = 0;
+        draft = draft.heapBytes() > bytesMax ? null : draft;
+      }
     }
   }
 
@@ -60,9 +82,10 @@ final class KeptRoster {
   void noteChange(Page written, boolean complete) {
     PageCursor first = PageCursor.of(written);
     if (draft != null
+        && extended
         && first.part().isBody()
         && (!complete || first.part() == Part.HEADER || growth(written) > GROWTH_BYTES_MAX)) {
-      draft.forget(SplitId.of(Keys.entity(first.key())));
+      changes.forget(SplitId.of(Keys.entity(first.key())), draft);
     }
   }
 
@@ -79,22 +102,39 @@ final class KeptRoster {
 
   /**
    * @param whole every part of the image is filled, so all of the layer has been gathered
+   * @param paged all gateways know of pages
    */
-  void publish(ImageLayoutOrBuilder image, boolean whole) {
-    gathered |= whole;
-    if (draft != null && gathered) {
-      int widenings = image.getWindowsCount() - 1;
-      RosterMessage next =
-          draft
-              .toMessage()
+  void publish(ImageLayoutOrBuilder image, boolean whole, boolean paged, Lane lane) {
+    EntityRoster roster = draft;
+    if (roster != null && whole && pages.isEmpty()) {
+      pages = lane.offload(roster::paginate).await();
+      draftBytes = roster.heapBytes();
+      // One that spares few reads is not worth a share of the cache.
+      draft = draftBytes <= memory.rosterBytesReserved() || roster.listsMost() ? roster : null;
+    }
+    if (roster == null || draft == null || pages.isEmpty() || !extended) {
+      return;
+    }
+    int widenings = image.getWindowsCount() - 1;
+    RosterMessage.Builder next = changes.toMessage();
+    long bytes = draftBytes + next.build().getSerializedSize();
+    if (paged) {
+      next.setPages(pages.size()).setImage(image.getImage()).setImageStamp(image.getStamp());
+    } else if (bytes <= Math.min(memory.rosterBytesReserved(), MESSAGE_BYTES_MAX)) {
+      EntityRoster both = new EntityRoster();
+      both.addAll(next.build());
+      both.addAll(roster.toMessage().build());
+      next = both.toMessage();
+    } else {
+      return;
+    }
+    extended = bytes <= bytesMax && next.build().getSerializedSize() <= MESSAGE_BYTES_MAX;
+    if (extended) {
+      published =
+          next.setHeapBytes(bytes)
               .setStamps(image.getWindows(widenings))
               .setBodyBytesMax(EntityRoster.BODY_BYTES_MAX + widenings * GROWTH_BYTES_MAX)
               .build();
-      if (next.getSerializedSize() <= Math.min(bytesMax, MESSAGE_BYTES_MAX)) {
-        published = next;
-      } else {
-        draft = null;
-      }
     }
   }
 }

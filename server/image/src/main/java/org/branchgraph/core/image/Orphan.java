@@ -22,7 +22,7 @@ record Orphan(long image, long stamp, Sample.Cut cut, Map<Integer, String> holde
    * @param own an image that does not count
    */
   static @Nullable Orphan find(BaseLayer base, Holders calls, long own) {
-    if (!Placement.hasSuccession(base.catalog())) {
+    if (!Placement.isUpgraded(base.catalog())) {
       return null;
     }
     // A keeper that is cut off would find nothing, and begin a needless scan.

@@ -27,14 +27,14 @@ final class Placement {
 
   /** The keeper, and then those that stand in for it. Two at once cost only work. */
   static List<String> keepersOf(CatalogView catalog, ImageSubject subject) {
-    int count = hasSuccession(catalog) ? KEEPERS : 1;
+    int count = isUpgraded(catalog) ? KEEPERS : 1;
     return nodes(catalog).collect(Comparators.greatest(count, rendezvous(subject))).stream()
         .map(NodeRow::getAddress)
         .toList();
   }
 
-  /** Whether a keeper may take over another's image. */
-  static boolean hasSuccession(CatalogView catalog) {
+  /** Whether all nodes know of successors, paced scans and rosters in pages. */
+  static boolean isUpgraded(CatalogView catalog) {
     return ClusterVersion.isInForce(ClusterVersion.SINCE_0_6_0, catalog);
   }
 

@@ -1,5 +1,9 @@
 package org.branchgraph.sim.image;
 
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import static java.util.stream.Collectors.toCollection;
 import org.branchgraph.core.shard.ShardCalls;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -127,6 +131,28 @@ class EntityImageTest {
                   .isEqualTo(exists ? ErrorCode.ALREADY_EXISTS : null);
             }
           }
+        });
+  }
+
+  @Test
+  void aRosterListsNumbersWithManyGapsAndIdsWithoutNumbers() {
+    Seeds.run(
+        1,
+        world -> {
+          River river = new River(world, HOUR, ROOM_FOR_A_ROSTER, 1 << 20);
+          List<String> ids =
+              IntStream.range(0, 5000).mapToObj(i -> "plot/" + i + (i % 20 == 0 ? "x" : "")).toList();
+          Set<String> made = ids.stream().filter(_ -> world.chance(0.5)).collect(toCollection(TreeSet::new));
+          river.main.write(tx -> made.forEach(id -> tx.create(id, "Plot", Map.of())));
+          SimBranch fork = river.main.fork("fork");
+          awaitRoster(river, fork);
+
+          for (String id : ids.subList(0, 400)) {
+            assertThat(ClientError.codeOf(() -> fork.write(tx -> tx.set(id, Map.of("flow", 1)))))
+                .as(id)
+                .isEqualTo(made.contains(id) ? null : ErrorCode.NOT_FOUND);
+          }
+          assertThat(river.leaderOf(fork).images().limitBytes()).isEqualTo(ROOM_FOR_A_ROSTER);
         });
   }
 
