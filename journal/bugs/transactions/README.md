@@ -17,6 +17,7 @@
 | [outcome-never-learned](outcome-never-learned.md) | On a slow shard, a commit's outcome could never be learned |
 | [refusal-in-place-of-conflict](refusal-in-place-of-conflict.md) | The loser of a race got a final error |
 | [reused-commit-id](reused-commit-id.md) | Two commits with one id were taken for one, or both acknowledged |
+| [refilled-part-denied-a-large-entity](refilled-part-denied-a-large-entity.md) | A refilled part of an image could deny a large entity |
 | [roster-missed-a-large-prop](roster-missed-a-large-prop.md) | A blind set could pass the limit on props, where a roster had missed a large one |
 | [search-beside-a-drain](search-beside-a-drain.md) | A search for a rare type missed its conflict with a large merge |
 | [set-and-add-are-refused](set-and-add-are-refused.md) | Weak commits that set and add on the same entities were refused |

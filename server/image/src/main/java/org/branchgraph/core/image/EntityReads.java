@@ -19,23 +19,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends one lane's reads of inherited entities to the holders of one image. Those that it makes of
  * one part within a turn share a call. Whatever a holder does not answer soon is asked of the
- * shards, and so is all else of its part until it does answer. Both draw on one budget, so that an
- * overload cannot move the load to the shards. Nothing here waits.
+ * shards, as {@link Lateness} allows. Nothing here waits.
  */
 final class EntityReads {
   private static final int READS_PER_CALL = 64;
 
   /** A holder that takes longer is passed over until it answers again. */
   private static final long CALL_MILLIS = 300;
-
-  /** Later than any answer that a healthy holder has gathered with others. */
-  private static final long LATE_NANOS_MIN = 8_000_000;
-
-  /** When all answers are slow, none is late. */
-  private static final int TIMES_THE_MEDIAN = 2;
-
-  /** Each answer moves the median's estimate by one part in so many. */
-  private static final int MEDIAN_STEPS = 32;
 
   /** A lane that was itself held up for longer may have the answer in its socket. */
   private static final long OVERSLEPT_MILLIS = 2;
@@ -45,22 +35,17 @@ final class EntityReads {
   private final Lane lane;
   private final Router router;
   private final Directory directory;
-  private final Hedging hedging;
+  private final Hedging budget;
+  private final Lateness lateness = new Lateness();
 
   /** By part, the calls that are being gathered. */
   private @Nullable Call[] open = {};
-
-  /** The holders of the calls that are late and still unanswered. */
-  private final Multiset<String> overdue = HashMultiset.create();
-
-  /** Of the answers' times. Unlike their mean, it is not moved by a stalled holder. */
-  private long medianNanos = LATE_NANOS_MIN / TIMES_THE_MEDIAN;
 
   EntityReads(Router router, Directory directory) {
     this.router = router;
     this.directory = directory;
     lane = router.lane();
-    hedging = new Hedging(lane);
+    budget = new Hedging(lane);
   }
 
   Directory directory() {
@@ -92,26 +77,13 @@ final class EntityReads {
       return call;
     }
     String holder = layout.getHolders(part);
-    if (!directory.isUsable(holder) || (overdue.contains(holder) && tryHedge())) {
+    if (!directory.isUsable(holder) || lateness.isStalled(holder, open.length)) {
       return null;
     }
     Call call = new Call(layout, part);
     open[part] = call;
     lane.atEndOfTurn(call::send);
     return call;
-  }
-
-  private boolean tryHedge() {
-    boolean allowed = hedging.mayHedge();
-    if (allowed) {
-      hedging.noteHedge();
-    }
-    return allowed;
-  }
-
-  private void noteAnswer(long tookNanos) {
-    hedging.noteReply(tookNanos);
-    medianNanos += Long.signum(tookNanos - medianNanos) * (1 + medianNanos / MEDIAN_STEPS);
   }
 
   /** Takes reads until the end of the lane's turn. */
@@ -123,7 +95,6 @@ final class EntityReads {
     private long lastStamp;
     private boolean sent;
     private boolean hedged;
-    private boolean late;
     private boolean rechecked;
     private long dueNanos;
 
@@ -147,7 +118,7 @@ final class EntityReads {
         Promise<BytesValue> reply =
             directory.call(holder, ImageCalls.READ, request.request(), lane.deadline(CALL_MILLIS));
         reply.onDone(done -> conclude(done, sentNanos));
-        checkIn(Math.ceilDiv(Math.max(LATE_NANOS_MIN, TIMES_THE_MEDIAN * medianNanos), 1_000_000));
+        checkIn(lateness.limitMillis(holder));
       }
     }
 
@@ -170,21 +141,21 @@ final class EntityReads {
         checkIn(1);
         return;
       }
-      late = true;
-      overdue.add(holder);
-      if (tryHedge()) {
+      lateness.noteLate(holder);
+      if (budget.mayHedge()) {
+        budget.noteHedge();
         reads.forEach(this::askShards);
         hedged = true;
       }
     }
 
     private void conclude(Promise<BytesValue> reply, long sentNanos) {
-      overdue.remove(holder, late ? 1 : 0);
+      lateness.noteEnd(holder, lane.nanos() - sentNanos);
       // After a revival, the cache must not be filled from an image that was made before it.
       if (reply.failure() != null || !directory.isCurrent()) {
         reads.forEach(this::askShards);
       } else {
-        noteAnswer(lane.nanos() - sentNanos);
+        budget.noteReply(lane.nanos() - sentNanos);
         distribute(reply.await().getValue().asReadOnlyByteBuffer());
       }
       reads.clear();

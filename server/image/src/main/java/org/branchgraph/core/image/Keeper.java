@@ -138,10 +138,12 @@ final class Keeper {
       working = true;
       lane.start(work).onDone(done -> rest(done.failure()));
     }
+    // The second try usually mends what one lost node has spoiled.
+    boolean isFailing = failures > 1 && !working && !rested.passed();
     return (image == null ? ImageLayout.newBuilder() : image.layout())
         .setBuilding(working)
         .setPreparing(demand.hasPrepare() && preparationFor(demand.getPrepare()) != null)
-        .setProblem(working || rested.passed() ? "" : problem)
+        .setProblem(isFailing ? problem : "")
         .build();
   }
 

@@ -154,7 +154,12 @@ final class KeptImage {
         isSlow =
             base.catalog().get(CatalogTable.NODES, holder) instanceof NodeRow node
                 && node.getSlow();
-        tell(ImageCalls.RENEW, name);
+        if (sealed) {
+          tell(ImageCalls.RENEW, name);
+        } else if (isFilling()) {
+          // All nodes may be calling it. If it is lost, they say so.
+          holders.send(holder, ImageCalls.RENEW, name);
+        }
       }
     }
   }
