@@ -128,14 +128,14 @@ final class BaseLayer {
     long position = Keys.firstPosition(subject.getLayer()) + hashes.from();
     Deadline deadline = lane.deadline(CALL_MILLIS);
     return router.routed(
-            deadline,
-            map -> {
-              if (!ImagedLayers.isCurrent(map, subject)) {
-                throw EXPIRED.because("the image's branch was erased or revived");
-              }
-              int shard = map.shardAt(position).getId();
-              return router.slowLeaderCall(shard, ImageCalls.EXTRACT, request, deadline);
-            });
+        deadline,
+        map -> {
+          if (!ImagedLayers.isCurrent(map, subject)) {
+            throw EXPIRED.because("the image's branch was erased or revived");
+          }
+          int shard = map.shardAt(position).getId();
+          return router.slowLeaderCall(shard, ImageCalls.EXTRACT, request, deadline);
+        });
   }
 
   /**

@@ -1,7 +1,5 @@
 package org.branchgraph.core.image;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import com.google.protobuf.BytesValue;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

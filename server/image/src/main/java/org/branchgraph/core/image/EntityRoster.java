@@ -1,32 +1,33 @@
 package org.branchgraph.core.image;
 
-import java.util.List;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.ContainerPointer;
-import org.branchgraph.core.runtime.Invariants;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.view.LayerImages;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.ContainerPointer;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Which entities a layer has, in so few bytes that every gateway can keep it. Most edits need to
  * know no more than that of what they inherit.
  *
- * <p>Ids such as {@code reach/1} to {@code reach/900000} are listed as ranges of numbers, and where those have many gaps, with a bit for each number. Of any
- * other entity, and of a large one, it has only the hash, and then says that it does not know. So
- * both "exists" and "does not exist" are exact.
+ * <p>Ids such as {@code reach/1} to {@code reach/900000} are listed as ranges of numbers, and where
+ * those have many gaps, with a bit for each number. Of any other entity, and of a large one, it has
+ * only the hash, and then says that it does not know. So both "exists" and "does not exist" are
+ * exact.
  */
 final class EntityRoster {
   /** Of the header and props of an entity that is listed, at the image's stamp. */
@@ -175,12 +176,16 @@ final class EntityRoster {
   private static void slice(@Nullable SplitId series, RoaringBitmap set, Map<Slice, Long> sizes) {
     set.runOptimize();
     set.trim();
-    for (ContainerPointer block = set.getContainerPointer(); block.getContainer() != null; block.advance()) {
+    for (ContainerPointer block = set.getContainerPointer();
+        block.getContainer() != null;
+        block.advance()) {
       long from = ((long) block.key() << Character.SIZE) / SLICE_NUMBERS * SLICE_NUMBERS;
       Slice slice = new Slice(series, from, from + SLICE_NUMBERS);
       sizes.put(
           slice,
-          sizes.getOrDefault(slice, bytesOf(series)) + Long.BYTES + block.getContainer().getSizeInBytes());
+          sizes.getOrDefault(slice, bytesOf(series))
+              + Long.BYTES
+              + block.getContainer().getSizeInBytes());
     }
   }
 
@@ -188,8 +193,11 @@ final class EntityRoster {
     EntityRoster page = new EntityRoster();
     for (Slice slice : slices) {
       SplitId start = slice.series();
-      RoaringBitmap whole = start == null ? unknownHashes : Invariants.present(series.get(start), "a slice's series");
-      (start == null ? page.unknownHashes : page.series.computeIfAbsent(start, _ -> new RoaringBitmap()))
+      RoaringBitmap whole =
+          start == null ? unknownHashes : Invariants.present(series.get(start), "a slice's series");
+      (start == null
+              ? page.unknownHashes
+              : page.series.computeIfAbsent(start, _ -> new RoaringBitmap()))
           .or(whole.selectRange(slice.from(), slice.to()));
     }
     return page.toMessage().build();

@@ -1,6 +1,5 @@
 package org.branchgraph.core.image;
 
-import org.branchgraph.core.runtime.Pacer;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -15,6 +14,7 @@ import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Pacer;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.LayerPages;
 import org.branchgraph.core.shard.Replica;

@@ -3,7 +3,8 @@ package org.branchgraph.core.image;
 import java.util.function.LongConsumer;
 
 /**
- * Divides a node's memory for inherited data between its own cache, a roster, and the parts that it holds for others. Thread-safe.
+ * Divides a node's memory for inherited data between its own cache, a roster, and the parts that it
+ * holds for others. Thread-safe.
  */
 final class ImageMemory {
   /** The cache is emptied whenever its size changes, so memory moves in few, large shares. */
@@ -108,7 +109,8 @@ final class ImageMemory {
   }
 
   private void fitCache() {
-    long borrowed = Math.max(0, heldBytes + rosterBytes - (leadsForks ? 0 : holderBytes - cacheBytes));
+    long borrowed =
+        Math.max(0, heldBytes + rosterBytes - (leadsForks ? 0 : holderBytes - cacheBytes));
     long left = Math.max(shareBytes, cacheBytes - Math.ceilDiv(borrowed, shareBytes) * shareBytes);
     if (left != cachedBytes) {
       cachedBytes = left;

@@ -78,7 +78,8 @@ public final class Images {
                     : RosterMessage.getDefaultInstance()));
     rpc.serve(
         ImageCalls.ROSTER_PAGE,
-        (slot, request) -> keepers.computeIfAbsent(request.getSubject(), begin).rosterPage(request));
+        (slot, request) ->
+            keepers.computeIfAbsent(request.getSubject(), begin).rosterPage(request));
     rpc.serveSteps(
         ImageCalls.DEMAND,
         (slot, demand) -> {

@@ -208,8 +208,7 @@ final class Keeper {
     if (orphan == null) {
       return false;
     }
-    KeptImage found =
-        new KeptImage(base, holders, orphan.stamp(), orphan.cut(), memory);
+    KeptImage found = new KeptImage(base, holders, orphan.stamp(), orphan.cut(), memory);
     found.takeOver(orphan);
     entities = orphan.cut().entities();
     failures = 0;

@@ -210,7 +210,8 @@ final class KeptImage {
 
   ImageLayout.Builder layout() {
     return layoutOf(part -> part.sealed ? part.holder : part.former)
-        .setRosterStamps(roster.published().getStamps()).setRosterBytes(roster.published().getHeapBytes());
+        .setRosterStamps(roster.published().getStamps())
+        .setRosterBytes(roster.published().getHeapBytes());
   }
 
   KeptRoster roster() {
@@ -447,7 +448,8 @@ final class KeptImage {
                 .setLayout(
                     layoutOf(part -> piece.receivers().contains(part) ? part.holder : "")
                         .clearWindows())
-                .setPaced(paced).setWithRoster(roster.isGathering());
+                .setPaced(paced)
+                .setWithRoster(roster.isGathering());
         Extract extract = base.extract(request, rest);
         roster.gather(extract);
         extract.getFailedPartsList().forEach(part -> parts.get(part).lose());

@@ -1,15 +1,15 @@
 package org.branchgraph.core.image;
 
-import java.util.List;
-import org.branchgraph.core.runtime.Invariants;
-import org.branchgraph.core.runtime.Lane;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Lane;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,11 +1,11 @@
 package org.branchgraph.core.image;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
-import org.branchgraph.core.view.LayerImages;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.view.LayerImages;
 import org.jspecify.annotations.Nullable;
 
 /** The one roster that a node's lanes share. Thread-safe. */
@@ -58,7 +58,8 @@ final class RosterCopy {
         && wants.incrementAndGet() > directory.layout().getRosterBytes() / BYTES_PER_WANT
         && !fetching.getAndSet(true)) {
       long beganNanos = lane.nanos();
-      int pauses = present == null || present.subject().equals(directory.subject()) ? 0 : PAUSES_PER_FETCH;
+      int pauses =
+          present == null || present.subject().equals(directory.subject()) ? 0 : PAUSES_PER_FETCH;
       lane.start(() -> fetch(directory, lane))
           .onDone(
               unused -> {
@@ -103,7 +104,9 @@ final class RosterCopy {
     for (int page = 0; page < message.getPages(); page++) {
       Deadline deadline = lane.deadline(FETCH_MILLIS);
       RosterMessage reply =
-          directory.askKeeper(ImageCalls.ROSTER_PAGE, request.setPage(page).build(), deadline).await();
+          directory
+              .askKeeper(ImageCalls.ROSTER_PAGE, request.setPage(page).build(), deadline)
+              .await();
       lane.offload(
               () -> {
                 roster.addAll(reply);
@@ -116,7 +119,9 @@ final class RosterCopy {
 
   private @Nullable EntityRoster heldRoster(ImageSubject subject, long imageStamp) {
     Held present = held;
-    return present != null && present.subject().equals(subject) && present.imageStamp() == imageStamp
+    return present != null
+            && present.subject().equals(subject)
+            && present.imageStamp() == imageStamp
         ? present.roster()
         : null;
   }

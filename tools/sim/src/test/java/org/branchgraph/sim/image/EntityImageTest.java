@@ -1,11 +1,7 @@
 package org.branchgraph.sim.image;
 
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.IntStream;
-import static java.util.stream.Collectors.toCollection;
-import org.branchgraph.core.shard.ShardCalls;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -14,10 +10,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ErrorCode;
@@ -35,6 +34,7 @@ import org.branchgraph.core.image.ImageCounts;
 import org.branchgraph.core.image.ImageLayout;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.sim.Nemesis;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimNode;
@@ -141,8 +141,11 @@ class EntityImageTest {
         world -> {
           River river = new River(world, HOUR, ROOM_FOR_A_ROSTER, 1 << 20);
           List<String> ids =
-              IntStream.range(0, 5000).mapToObj(i -> "plot/" + i + (i % 20 == 0 ? "x" : "")).toList();
-          Set<String> made = ids.stream().filter(_ -> world.chance(0.5)).collect(toCollection(TreeSet::new));
+              IntStream.range(0, 5000)
+                  .mapToObj(i -> "plot/" + i + (i % 20 == 0 ? "x" : ""))
+                  .toList();
+          Set<String> made =
+              ids.stream().filter(_ -> world.chance(0.5)).collect(toCollection(TreeSet::new));
           river.main.write(tx -> made.forEach(id -> tx.create(id, "Plot", Map.of())));
           SimBranch fork = river.main.fork("fork");
           awaitRoster(river, fork);
@@ -347,7 +350,13 @@ class EntityImageTest {
           awaitImage(river, fork);
           SimNode holder = river.nodeAt(layoutAt(river, river.leaderOf(fork)).getHolders(0));
           long usual = timeReads(river, fork, 300).getLast();
-          world.network().tap((from, to, frame) -> to.equals(holder.address()) && Frames.calls(frame, ImageCalls.READ) ? 250 : 0);
+          world
+              .network()
+              .tap(
+                  (from, to, frame) ->
+                      to.equals(holder.address()) && Frames.calls(frame, ImageCalls.READ)
+                          ? 250
+                          : 0);
 
           List<Long> millis = timeReads(river, fork, 40);
 
@@ -376,7 +385,9 @@ class EntityImageTest {
                   });
 
           Promise.awaitAll(
-              Stream.generate(() -> world.start(() -> timeReads(river, fork, 100))).limit(50).toList());
+              Stream.generate(() -> world.start(() -> timeReads(river, fork, 100)))
+                  .limit(50)
+                  .toList());
 
           assertThat(calls[0]).isGreaterThan(1000);
           assertThat(calls[1]).isLessThan(150 + calls[0] / 5);
