@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
@@ -76,7 +77,9 @@ public final class NodeRoster {
   /** As in a cluster of one replica, or after a revival. */
   public static boolean holdsOnlyCopy(CatalogView view, String address) {
     return rules(view).getReplicas() == 1
-        || PlacedGroups.all(view).stream()
+        || Stream.concat(
+                view.rows(CatalogTable.CATALOG_GROUP, "").values().stream(),
+                view.shardsOn(address).stream())
             .anyMatch(
                 group ->
                     group.getMembersCount() == 1 && group.getMembers(0).getNode().equals(address));

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.log.Member;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog at one version. Immutable; the lookups by id and position are cheap. */
@@ -58,6 +59,22 @@ public interface CatalogView {
   Collection<Shard> shards();
 
   @Nullable Shard shard(int id);
+
+  /** Those of {@link #shards} that list a member on the node with this peer address. */
+  default List<Shard> shardsOn(String node) {
+    return shards().stream()
+        .filter(shard -> shard.getMembersList().stream().anyMatch(it -> it.getNode().equals(node)))
+        .toList();
+  }
+
+  /** The other nodes that those shards list. */
+  default Stream<String> partnersOf(String node) {
+    return shardsOn(node).stream()
+        .flatMap(shard -> shard.getMembersList().stream())
+        .map(Member::getNode)
+        .filter(other -> !other.equals(node))
+        .distinct();
+  }
 
   /** The shard of a position in the layer of a branch. */
   Shard shardAt(long position);

@@ -29,6 +29,7 @@ final class Edition implements CatalogView {
 
   private static final String BRANCH_PATH = CatalogTable.BRANCHES.path("");
   private static final String SHARD_PATH = CatalogTable.SHARDS.path("");
+  private static final String NODE_PATH = CatalogTable.NODES.path("");
 
   private final long version;
   private final TreePMap<String, CatalogRow> rows;
@@ -77,6 +78,8 @@ final class Edition implements CatalogView {
         nextStarts = known == null ? nextStarts : set(nextStarts, known.getFrom(), shard);
         nextShards = set(nextShards, idIn(path), shard);
         nextShortcuts.forgetShards();
+      } else if (path.startsWith(NODE_PATH)) {
+        nextShortcuts.forgetNodes();
       }
     }
     return new Edition(nextVersion, nextRows, nextBranches, nextShards, nextStarts, nextShortcuts);
@@ -134,7 +137,14 @@ final class Edition implements CatalogView {
   }
 
   @Override
+  @SuppressWarnings("unchecked") // The table of nodes has only their rows.
   public <R extends MessageLite> SortedMap<String, R> rows(CatalogTable<R> table, String prefix) {
+    return prefix.isEmpty() && table.equals(CatalogTable.NODES)
+        ? (SortedMap<String, R>) shortcuts.nodes(() -> list(CatalogTable.NODES, ""))
+        : list(table, prefix);
+  }
+
+  private <R extends MessageLite> SortedMap<String, R> list(CatalogTable<R> table, String prefix) {
     int keyStart = table.path("").length();
     ImmutableSortedMap.Builder<String, R> found = ImmutableSortedMap.naturalOrder();
     startingWith(table.path(prefix))
@@ -175,6 +185,11 @@ final class Edition implements CatalogView {
   @Override
   public Collection<Shard> shards() {
     return shardsByStart.values();
+  }
+
+  @Override
+  public List<Shard> shardsOn(String node) {
+    return shortcuts.shardsOn(node, CatalogView.super::shardsOn);
   }
 
   @Override

@@ -4,12 +4,18 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Flat copies of what every request looks up in an edition, several times, since each walk down a
- * persistent tree misses the processor's cache. They fill as they are used. Thread-safe.
+ * persistent tree misses the processor's cache, and of what every node looks up periodically, which
+ * would cost more the larger the cluster is. They fill as they are used. Thread-safe.
  */
 final class FlatLookups {
   private static final int BRANCH_SLOTS = 8192;
@@ -24,19 +30,23 @@ final class FlatLookups {
 
   private final @Nullable Branch[] branches;
   private volatile @Nullable Ranges ranges;
+  private Map<String, List<Shard>> shardsByNode = new ConcurrentHashMap<>();
+  private volatile @Nullable SortedMap<String, NodeRow> nodes;
 
   FlatLookups() {
-    this(new Branch[BRANCH_SLOTS], null);
+    branches = new Branch[BRANCH_SLOTS];
   }
 
-  private FlatLookups(@Nullable Branch[] branches, @Nullable Ranges ranges) {
-    this.branches = branches;
-    this.ranges = ranges;
+  private FlatLookups(FlatLookups earlier) {
+    branches = earlier.branches.clone();
+    ranges = earlier.ranges;
+    shardsByNode = earlier.shardsByNode;
+    nodes = earlier.nodes;
   }
 
   /** For the next edition, which must forget what it changes before anyone uses it. */
   FlatLookups copy() {
-    return new FlatLookups(branches.clone(), ranges);
+    return new FlatLookups(this);
   }
 
   void forgetBranch(int id) {
@@ -45,6 +55,24 @@ final class FlatLookups {
 
   void forgetShards() {
     ranges = null;
+    shardsByNode = new ConcurrentHashMap<>();
+  }
+
+  void forgetNodes() {
+    nodes = null;
+  }
+
+  List<Shard> shardsOn(String node, Function<String, List<Shard>> search) {
+    return shardsByNode.computeIfAbsent(node, search);
+  }
+
+  SortedMap<String, NodeRow> nodes(Supplier<SortedMap<String, NodeRow>> search) {
+    SortedMap<String, NodeRow> known = nodes;
+    if (known == null) {
+      known = search.get();
+      nodes = known;
+    }
+    return known;
   }
 
   @Nullable Branch branch(int id) {

@@ -6,7 +6,6 @@ import java.util.Map;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.cluster.NodeParts;
 import org.branchgraph.core.cluster.RoomNotice;
-import org.branchgraph.core.log.Member;
 import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
@@ -85,11 +84,9 @@ public final class RoomWatch {
   private void tell(RoomNotice notice) {
     hear(notice);
     Deadline deadline = lane.deadline(VALID_MILLIS);
-    catalog.view().shards().stream()
-        .map(shard -> shard.getMembersList().stream().map(Member::getNode).toList())
-        .filter(nodes -> nodes.contains(rpc.self()))
-        .flatMap(nodes -> nodes.stream().filter(node -> !node.equals(rpc.self())))
-        .distinct()
+    catalog
+        .view()
+        .partnersOf(rpc.self())
         .forEach(node -> rpc.call(node, Exchange.CONTROL_SLOT, NOTICE, notice, deadline));
   }
 

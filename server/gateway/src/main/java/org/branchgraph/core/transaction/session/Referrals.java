@@ -20,7 +20,6 @@ import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.log.Member;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Promise;
@@ -126,7 +125,7 @@ public final class Referrals {
         .toList();
   }
 
-  /** Working them out takes a look at every shard, so all sessions share the result for a while. */
+  /** All sessions share the result for a while. */
   void nameOthers(Replies.Builder batch, boolean afresh) {
     CatalogView map = catalog.view();
     long now = rpc.lane().nanos();
@@ -196,14 +195,7 @@ public final class Referrals {
 
   /** Some of the nodes that share a shard with this one. */
   List<String> partners(CatalogView map) {
-    return map.shards().stream()
-        .map(shard -> shard.getMembersList().stream().map(Member::getNode).toList())
-        .filter(members -> members.contains(rpc.self()))
-        .flatMap(List::stream)
-        .filter(node -> !node.equals(rpc.self()))
-        .distinct()
-        .limit(NODES_NAMED)
-        .toList();
+    return map.partnersOf(rpc.self()).limit(NODES_NAMED).toList();
   }
 
   private static List<String> clientAddresses(CatalogView map, List<String> nodes) {
