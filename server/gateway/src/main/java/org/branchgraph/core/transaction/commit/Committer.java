@@ -235,9 +235,10 @@ public final class Committer {
   }
 
   private String[] leadersOf(List<Share> parts) {
-    if (parts.size() > 1) {
-      parts.forEach(part -> router.lastLeaderOf(part.shard()));
+    if (parts.size() == 1) {
+      return new String[] {router.recentLeaderOf(parts.getFirst().shard(), deadline)};
     }
+    parts.forEach(part -> router.lastLeaderOf(part.shard()));
     String[] leaders = new String[parts.size()];
     for (int i = 0; i < leaders.length; i++) {
       leaders[i] = router.liveLeaderOf(parts.get(i).shard(), deadline);

@@ -90,7 +90,7 @@ public final class Bundles {
       IntFunction<Promise<R>> alone) {
     List<Call<Q>> calls = new ArrayList<>(shards.size());
     for (int shard : shards) {
-      if (shards.size() >= CALLS_MIN && router.lastLeaderOf(shard) instanceof String leader) {
+      if (shards.size() >= CALLS_MIN && router.likelyLeaderOf(shard) instanceof String leader) {
         calls.add(new Call<>(leader, shard, request));
       }
     }

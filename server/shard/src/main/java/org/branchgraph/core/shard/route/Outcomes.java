@@ -159,7 +159,7 @@ public final class Outcomes {
 
   private Promise<Empty> tell(int shard, Decision decision, Deadline deadline) {
     if (announcing >= REPEATED_MAX) {
-      return router.lastLeaderOf(shard) instanceof String leader
+      return router.likelyLeaderOf(shard) instanceof String leader
           ? router.send(leader, shard, ShardCalls.DECIDE, decision, deadline)
           : Promise.failed(Failure.Kind.UNAVAILABLE.because("the shard's leader is not known"));
     }

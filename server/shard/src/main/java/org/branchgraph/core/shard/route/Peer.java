@@ -24,6 +24,8 @@ final class Peer {
   /** For so long, an answer shows that its node is alive, or still leads. */
   static final long TRUST_NANOS = 500 * MILLISECOND;
 
+  private static final long LATELY_NANOS = 60_000 * MILLISECOND;
+
   /** For so long, a replica that was overtaken or did not answer is asked last. */
   private static final long AVOIDED_NANOS = 2000 * MILLISECOND;
 
@@ -78,6 +80,10 @@ final class Peer {
 
   boolean isAlive(long now) {
     return isSelf || now < aliveUntilNanos;
+  }
+
+  boolean hasAnsweredLately(long now) {
+    return isAlive(now - LATELY_NANOS);
   }
 
   boolean isAvoided(long now) {

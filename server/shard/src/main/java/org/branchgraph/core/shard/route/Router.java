@@ -247,6 +247,26 @@ public final class Router {
     return likely != null && likely.isAlive(lane.nanos()) ? likely.node : leaderOf(shard, deadline);
   }
 
+  /**
+   * As {@link #liveLeaderOf}, for a call whose loss would hold up nobody else. In a large cluster
+   * even a busy lane calls each node seldom, and would ask before nearly every call. So it goes by
+   * the last minute.
+   */
+  public String recentLeaderOf(int shard, Deadline deadline) {
+    return lane.pace().gathers()
+            && feedback.leadership(shard).likely() instanceof Peer likely
+            && likely.hasAnsweredLately(lane.nanos())
+        ? likely.node
+        : liveLeaderOf(shard, deadline);
+  }
+
+  /** As {@link #lastLeaderOf}, for a caller whose own call is about to show whether it is right. */
+  public @Nullable String likelyLeaderOf(int shard) {
+    return feedback.leadership(shard).likely() instanceof Peer likely
+        ? likely.node
+        : lastLeaderOf(shard);
+  }
+
   /** The node that leads the shard, as it said a moment ago. */
   public String leaderOf(int shard, Deadline deadline) {
     return confirmedLeader(shard, deadline).node;
