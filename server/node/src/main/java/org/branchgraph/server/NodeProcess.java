@@ -209,7 +209,7 @@ public final class NodeProcess {
     metrics.total("remote_reads", "Reads sent to other nodes", node::remoteReads);
     metrics.total("packets_received", "From peers and clients", new PacketCount()::received);
     new ShardMetrics(node).register(metrics);
-    node.reportMachine(KernelCounters::read);
+    node.reportMachine(KernelCounters::read, new PacketCount()::resentShare);
     node.reportRefusals(metrics::refusals);
     return metrics;
   }

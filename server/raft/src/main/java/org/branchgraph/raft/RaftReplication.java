@@ -53,6 +53,7 @@ public final class RaftReplication implements Replication, Closeable {
   private final Checkpoints.Policy policy;
   private final LongSupplier wallMillis;
   private final MemberHost host;
+  private final TimedSyncs syncs;
 
   /**
    * Recovers the log in the folder, and finishes any snapshot that was being loaded.
@@ -98,14 +99,15 @@ public final class RaftReplication implements Replication, Closeable {
             platform.folder(), platform.segmentBytes(), 2 * policy.segments(), platform.salts());
     EntryLog own = new EntryLog(new GroupLedger(Ceiling.GROUP, wal, wallMillis), wal);
     logs.put(Ceiling.GROUP, own);
+    syncs = new TimedSyncs(platform.syncs());
     host =
         new MemberHost(
             platform.folder(),
             wal,
             new SuspectMembers(),
-            new Ceiling(own.ledger(), wal, platform.syncs()),
+            new Ceiling(own.ledger(), wal, syncs),
             store,
-            platform.syncs(),
+            syncs,
             platform.workers(),
             alarm,
             new Transfers(
@@ -176,6 +178,11 @@ public final class RaftReplication implements Replication, Closeable {
     members.forEach((group, member) -> awaited.put(group, member.awaitedVoters()));
     awaited.values().removeIf(List::isEmpty);
     return awaited;
+  }
+
+  @Override
+  public long syncMillis(long nowNanos) {
+    return syncs.usualMillis(nowNanos);
   }
 
   @Override

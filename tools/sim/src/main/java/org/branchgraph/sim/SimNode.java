@@ -140,7 +140,7 @@ public final class SimNode implements Server {
             settings);
     process.identify(node.identity());
     if (host.machine() instanceof Machine machine) {
-      node.reportMachine(machine::totals);
+      node.reportMachine(machine::totals, null);
     }
     host.setAside().startAfreshBy(() -> process.newLane().execute(this::startAfresh));
     if (warmUp != null) {

@@ -5,6 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.branchgraph.api.DiskUse;
@@ -47,6 +48,7 @@ import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.carry.Outside;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.InheritedCache;
+import org.jspecify.annotations.Nullable;
 
 /** One node. Make it while its lanes are idle; after that, any thread may call its methods. */
 public final class Node {
@@ -209,11 +211,11 @@ public final class Node {
   }
 
   /**
-   * Lets the placement controller see that the machine loses packets or time. Call it before the
-   * node starts.
+   * Lets the node and the placement controller see that the machine loses packets or time. Call it
+   * before the node starts.
    */
-  public void reportMachine(Supplier<MachineTotals> totals) {
-    membership.vitals().watchMachineWith(totals);
+  public void reportMachine(Supplier<MachineTotals> totals, @Nullable DoubleSupplier ownLoss) {
+    membership.vitals().machine().use(totals, ownLoss);
   }
 
   /** For the front end to count what it holds. */

@@ -23,12 +23,14 @@ import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Delta;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.cluster.hosting.CatalogSite;
+import org.branchgraph.core.cluster.hosting.Fitness;
 import org.branchgraph.core.cluster.hosting.Hosting;
 import org.branchgraph.core.cluster.hosting.Mover;
 import org.branchgraph.core.cluster.hosting.RoomWatch;
 import org.branchgraph.core.cluster.hosting.ShardSite;
 import org.branchgraph.core.cluster.hosting.Site;
 import org.branchgraph.core.cluster.hosting.SiteReports;
+import org.branchgraph.core.cluster.hosting.SlowLeader;
 import org.branchgraph.core.cluster.placement.Steward;
 import org.branchgraph.core.cluster.recovery.Inventories;
 import org.branchgraph.core.cluster.recovery.LeaseStops;
@@ -80,6 +82,7 @@ public final class Membership {
   private final Map<Rpc, Site> shardSites = new LinkedHashMap<>();
   private final List<Mover> movers = new ArrayList<>();
   private final List<SiteReports> reports = new ArrayList<>();
+  private final Map<Site, SlowLeader> slowLeaders = new LinkedHashMap<>();
   private final Warming warming = new Warming();
   private final Admission admission;
   private final TimeKeeper timeKeeper;
@@ -91,6 +94,7 @@ public final class Membership {
   private final Standing standing;
   private final CommitLease lease;
   private final Vitals vitals;
+  private final Fitness fitness;
   private final Waits waits;
   private final Duties duties;
   private final Steward steward;
@@ -114,6 +118,8 @@ public final class Membership {
     self = describe(parts, Math.max(1, exchange.endpoints().size() - 1));
     rows = new RowCache(parts.store().cache(), parts.settings().cacheBytes() / 8 * 7);
     lease = new CommitLease(parts);
+    vitals = new Vitals(parts.clock());
+    fitness = new Fitness(lane, parts.replication(), vitals.machine());
     catalogSite = new CatalogSite(rpc, parts.catalog());
     attend(catalogSite);
     admission = new Admission(parts, self, extraRows);
@@ -121,7 +127,6 @@ public final class Membership {
     hosting = new Hosting(parts, self.getDisk(), this::siteOf);
     roomWatch = new RoomWatch(parts, headroom);
     survey = new NodeSurvey(rpc, parts.catalog());
-    vitals = new Vitals(parts.clock());
     Inventories inventories = new Inventories(parts, survey, hosting, this::siteOf);
 
     standing = new Standing(parts, admission::isRetired);
@@ -145,6 +150,7 @@ public final class Membership {
     new Heartbeat(lane, parts.catalog().on(lane), parts.clock()).register(duties);
     rpc.serve(NodeSurvey.REPORT, (slot, request) -> report(request));
     rpc.serve(Mover.WILL_LEAD, (slot, request) -> willLead());
+    rpc.serve(Fitness.MEASURE, (slot, group) -> conditionFor(group.getValue()));
   }
 
   private static NodeRow describe(NodeParts parts, int shardLanes) {
@@ -187,6 +193,7 @@ public final class Membership {
   private void attend(Site site) {
     movers.add(new Mover(site, parts.catalog(), parts.clock(), lease::isHeld));
     reports.add(new SiteReports(lane, site));
+    slowLeaders.put(site, new SlowLeader(site, parts.catalog().on(site.lane()), fitness));
   }
 
   private Site siteOf(int group) {
@@ -256,6 +263,7 @@ public final class Membership {
     timeKeeper.start(hosting::start);
     lease.start();
     movers.forEach(Mover::start);
+    slowLeaders.values().forEach(SlowLeader::start);
     waits.start();
     standing.start();
     vitals.noteSurvey(lane);
@@ -353,8 +361,20 @@ public final class Membership {
       throw UNAVAILABLE.because("node " + self.getName() + " is starting or stopping");
     }
     boolean unfit =
-        warming.isUnderWay() || !hosting.underRepair().isEmpty() || !lease.isHeld(lane.nanos());
+        warming.isUnderWay()
+            || fitness.standsAside()
+            || !hosting.underRepair().isEmpty()
+            || !lease.isHeld(lane.nanos());
     return Willingness.newBuilder().setWarming(unfit).build();
+  }
+
+  private Condition conditionFor(int group) {
+    if (willLead().getWarming()) {
+      throw UNAVAILABLE.because("node " + self.getName() + " would rather not lead");
+    }
+    Site site = siteOf(group);
+    SlowLeader watch = Invariants.present(slowLeaders.get(site), "a watch on every site");
+    return lane.on(site.lane(), watch::measure).await();
   }
 
   private DiskUse diskUse() {
@@ -382,6 +402,9 @@ public final class Membership {
       report.setTimings(timings.get());
     }
     warming.hear(request.getPace());
+    if (request.getPace() != ClusterLoad.PACE_UNKNOWN) {
+      fitness.noteClusterBusy(request.getPace() == ClusterLoad.BUSY);
+    }
     warming.stopIfBusy(report);
     report.setWorkMillis((lane.nanos() - began) / 1_000_000);
     return report.setWarming(warming.isUnderWay()).build();
@@ -395,6 +418,8 @@ public final class Membership {
             .setAddress(self.getAddress())
             .setDisk(self.getDisk())
             .setDraining(draining)
+            .setStandsAside(fitness.standsAside())
+            .setSyncMillis(parts.replication().syncMillis(lane.nanos()))
             .setCatalogVersion(parts.catalog().view().version())
             .setDiskUse(diskUse())
             .addAllRivals(rejoining.rivals())

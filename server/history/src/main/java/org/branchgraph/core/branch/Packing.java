@@ -39,9 +39,9 @@ final class Packing {
 
   /**
    * A scenario makes about 70 commits a second, and the busiest of some hundred many times that. So
-   * many leave a slow core room for those, and for the reads that miss its cache.
+   * many leave a lane room for those, also while it is cold or its host withholds half of its time.
    */
-  static final int FORKS_PER_LANE = 48;
+  static final int FORKS_PER_LANE = 24;
 
   /**
    * Longer than a night, and over before the next. By then a fork shows its load, if it has any.

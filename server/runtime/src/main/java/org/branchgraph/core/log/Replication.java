@@ -53,6 +53,9 @@ public interface Replication {
   /** By group, the silent voters without whose answers the members of such a folder cannot vote. */
   Map<Integer, List<Member>> awaitedVoters();
 
+  /** How long a sync of the log takes at present. */
+  long syncMillis(long nowNanos);
+
   /** Whether the folder is known to lack writes that it once had, and has yet to catch up. */
   boolean isKnownOld();
 

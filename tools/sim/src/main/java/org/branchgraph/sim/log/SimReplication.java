@@ -74,10 +74,7 @@ public final class SimReplication {
       @Override
       public RaftLog open(int group, Member self, Lane lane, StateMachine machine) {
         check(self.getNode().equals(process.host().address()), "a node opens only its own members");
-        SimFolder folder = process.host().folder();
-        check(
-            homes.computeIfAbsent(new Identity(group, self), unused -> folder) == folder,
-            "a member of group " + group + " that lost its log returns under a new incarnation");
+        checkHome(group, self, process.host().folder());
         GroupHistory history =
             historiesJoined.computeIfAbsent(
                 new Identity(group, self),
@@ -135,6 +132,11 @@ public final class SimReplication {
       }
 
       @Override
+      public long syncMillis(long nowNanos) {
+        return replication.syncMillis(nowNanos);
+      }
+
+      @Override
       public void declareLost(String node, IntPredicate groups) {
         replication.declareLost(node, groups);
       }
@@ -144,6 +146,12 @@ public final class SimReplication {
         return replication.withoutRoom(nowNanos);
       }
     };
+  }
+
+  private void checkHome(int group, Member self, SimFolder folder) {
+    check(
+        homes.computeIfAbsent(new Identity(group, self), unused -> folder) == folder,
+        "a member of group " + group + " that lost its log returns under a new incarnation");
   }
 
   /** The node that leads the group in the newest term, if any does. */

@@ -35,7 +35,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PackingTest {
-  private static final int FORKS_PER_LANE = 48;
+  private static final int FORKS_PER_LANE = 24;
 
   private static SimCluster start(World world, int nodes) {
     return SimCluster.start(world, SimSpec.of(nodes).withLanes(2));
@@ -92,7 +92,7 @@ class PackingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"6, 30, 1", "18, 90, 2", "60, 300, 7"})
+  @CsvSource({"6, 24, 1", "18, 90, 4", "60, 300, 13"})
   void aNightsForksStartOnFewLanes(int nodes, int forks, int lanes) {
     Seeds.run(
         1,
@@ -151,7 +151,7 @@ class PackingTest {
         1,
         world -> {
           SimCluster cluster = start(world, 6);
-          List<SimBranch> forks = new ArrayList<>(fork(cluster, "s", 30));
+          List<SimBranch> forks = new ArrayList<>(fork(cluster, "s", 15));
 
           for (int i = 0; i < 50; i++) {
             forks.addAll(fork(cluster, i + "brief", 1));

@@ -51,6 +51,11 @@ public record CatalogSite(Rpc rpc, CatalogService catalog) implements Site {
   }
 
   @Override
+  public long requests(int group) {
+    return 0;
+  }
+
+  @Override
   public @Nullable Shard range(int group) {
     return null;
   }

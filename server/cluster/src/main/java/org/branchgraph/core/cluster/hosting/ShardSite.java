@@ -102,6 +102,12 @@ public final class ShardSite implements Site {
   }
 
   @Override
+  public long requests(int group) {
+    Load load = replicas.get(group).load();
+    return load.commits() + load.reads();
+  }
+
+  @Override
   public @Nullable Shard range(int group) {
     Replica replica = replicas.get(group);
     return replica.hasState() ? replica.shard() : null;

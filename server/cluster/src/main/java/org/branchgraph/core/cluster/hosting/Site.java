@@ -33,6 +33,9 @@ public interface Site {
   /** The groups that this node leads here. */
   List<Integer> led();
 
+  /** How many commits and reads the replica has served since it opened. */
+  long requests(int group);
+
   /** The positions that the replica holds now; null while it has no state. */
   @Nullable Shard range(int group);
 

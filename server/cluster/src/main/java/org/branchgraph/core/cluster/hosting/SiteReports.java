@@ -24,9 +24,7 @@ public final class SiteReports {
   private Deadline keptUntil;
 
   // Written on the site's lane.
-  private long sampledNanos;
-  private long sampledIdleNanos;
-  private long sampledComputedNanos;
+  private LaneSample sampled = new LaneSample(0, 0, 0);
   private volatile float busy;
   private volatile float computingPart = 1;
 
@@ -34,7 +32,7 @@ public final class SiteReports {
     this.control = control;
     this.site = site;
     keptUntil = control.deadline(0);
-    site.lane().execute(this::beginSample);
+    site.lane().execute(() -> sampled = LaneSample.of(site.lane()));
   }
 
   /** Asks the site, unless it still owes an answer. */
@@ -59,19 +57,13 @@ public final class SiteReports {
     return busy() * computingPart;
   }
 
-  private void beginSample() {
-    sampledComputedNanos = site.lane().computedNanos();
-    sampledNanos = site.lane().nanos();
-    sampledIdleNanos = site.lane().idleNanos();
-  }
-
   private List<ReplicaReport.Builder> report(Rules rules) {
-    long elapsed = site.lane().nanos() - sampledNanos;
-    if (elapsed >= SAMPLE_NANOS) {
-      busy = Math.clamp(1 - (float) (site.lane().idleNanos() - sampledIdleNanos) / elapsed, 0, 1);
-      float computed = (float) (site.lane().computedNanos() - sampledComputedNanos) / elapsed;
-      computingPart = computed < busy ? computed / busy : 1;
-      beginSample();
+    LaneSample now = LaneSample.of(site.lane());
+    LaneSample period = now.since(sampled);
+    if (period.nanos() >= SAMPLE_NANOS) {
+      busy = period.busy();
+      computingPart = period.busy() > 0 ? period.computing() / period.busy() : 1;
+      sampled = now;
     }
     return site.report(rules);
   }

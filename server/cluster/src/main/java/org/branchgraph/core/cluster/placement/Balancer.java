@@ -35,9 +35,7 @@ final class Balancer {
 
   static void plan(Census census, Plan plan, boolean strained) {
     Balancer balancer = new Balancer(plan);
-    if (plan.isBusy()) {
-      census.groups().forEach(balancer::keepStandIn);
-    }
+    census.groups().forEach(balancer::keepStandIn);
     if (!plan.isRepairing() && !plan.awaitsWarming()) {
       census.groups().forEach(balancer::bringHome);
       if (!strained && census.groups().stream().noneMatch(each -> isBeingSpread(census, each))) {
@@ -59,14 +57,25 @@ final class Balancer {
   /**
    * A node that has been away would take all its shards back at once, and be sent their clients
    * meanwhile. Without that claim, it is given work as any light node is: when it is fit for it.
+   * Nor do forks at work go back after a stall, which would cost them a second change of leader,
+   * unless they now share a lane with others.
    */
   private void keepStandIn(Census.Group group) {
     Member leader = group.leader();
-    if (plan.isFree(group)
-        && !plan.seat(group.row.getMembers(0)).ready
-        && leader != null
-        && group.row.getMembersList().indexOf(leader) > 0
-        && plan.seat(leader).working) {
+    if (leader == null || !plan.isFree(group) || group.row.getMembersList().indexOf(leader) <= 0) {
+      return;
+    }
+    Seat preferred = plan.seat(group.row.getMembers(0));
+    Seat standIn = plan.seat(leader);
+    boolean stays =
+        preferred.ready
+            ? group.isPacked()
+                && standIn.ready
+                && !plan.hasJustChanged(preferred)
+                && standIn.shardsAtWorkOn(standIn.lanes.laneOf(group.id())).stream()
+                    .noneMatch(other -> other.isPacked() && standIn.isPreferredBy(other))
+            : plan.isBusy() || group.isPacked();
+    if (stays && standIn.working) {
       plan.prefer(group, leader);
     }
   }

@@ -24,9 +24,12 @@ final class Machine {
   private double forkCommits;
   private double busy;
   private double computing;
+  private double busiestLane;
 
   void add(NodeReport node, LaneLoads lanes) {
     nodes.add(lanes);
+    busiestLane =
+        node.getLanesBusyList().stream().mapToDouble(share -> share).reduce(busiestLane, Math::max);
     if (node.hasLanesComputing()) {
       busy += node.getLanesBusyList().stream().mapToDouble(share -> share).sum();
       computing += node.getLanesComputing();
@@ -58,6 +61,15 @@ final class Machine {
   /** How many times longer its lanes' work takes than it would with a core for each. */
   double stretch() {
     return hasWork() ? Math.max(1, busy / Math.max(computing, BUSY_MIN / 2)) : 1;
+  }
+
+  boolean hasFullLane() {
+    return busiestLane > Relief.OVERLOADED;
+  }
+
+  /** Whether its own work fills a lane, and so may fill its cores and its network card. */
+  boolean isFull() {
+    return hasFullLane() && !isStarved();
   }
 
   boolean isStarved() {

@@ -165,7 +165,11 @@ public final class Plan {
 
   /** Whether the node may take part in a change that could wait. */
   boolean isCalm(Seat seat) {
-    return !busy || !(cooldowns.hasJustChanged(seat.node.getAddress()) || seat.machine.isStarved());
+    return !busy || !(hasJustChanged(seat) || seat.machine.isStarved());
+  }
+
+  boolean hasJustChanged(Seat seat) {
+    return cooldowns.hasJustChanged(seat.node.getAddress());
   }
 
   boolean hasJustMoved(Census.Group group) {
@@ -182,6 +186,17 @@ public final class Plan {
    */
   double stretchAt(Seat seat) {
     return seat.machine.hasWork() ? seat.machine.stretch() : usualStretch;
+  }
+
+  /** The median of the machines that lead forks at work; 0 if there is none. */
+  double usualForkCommits() {
+    double[] led =
+        machines.values().stream()
+            .mapToDouble(Machine::forkCommits)
+            .filter(each -> each > 0)
+            .sorted()
+            .toArray();
+    return led.length == 0 ? 0 : led[led.length / 2];
   }
 
   /** Whether the group has just regained its majority. */

@@ -12,6 +12,7 @@ import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.cluster.Rules;
 import org.branchgraph.core.cluster.status.Census;
 import org.branchgraph.core.runtime.Lane;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,15 +21,19 @@ import org.slf4j.LoggerFactory;
  * where it is, however uneven, because a commit is the cheaper the more share its lane.
  *
  * <p>A change costs a cold cache and new connections, so the question is whether an overload will
- * pass by itself. The other busy lanes tell. One that has far more requests than they, or waits far
- * longer for a core, has a trouble of its own, and is helped at once. If most are overloaded
- * together, it is a burst or a cold start, which is given time to end.
+ * pass by itself. The other busy lanes tell. One that has far more requests than they has a trouble
+ * of its own, and is helped at once, even before it is full. If most are overloaded together, it is
+ * a burst or a cold start, which is given time to end. A lane that lacks a core helps itself: see
+ * {@code SlowLeader}.
  */
 final class Relief {
   private static final Logger LOG = LoggerFactory.getLogger(Relief.class);
 
   /** Beyond this, bursts queue for longer than a request may take. */
   static final double OVERLOADED = 0.8;
+
+  /** A busier lane is full as soon as a third of its core is withheld. */
+  static final double HEADROOM_GONE = 0.65;
 
   private static final double SATURATED = 0.95;
 
@@ -42,7 +47,8 @@ final class Relief {
    */
   private enum Cause {
     HOT(2),
-    SLOWED(3),
+    /** It is not full yet, but has no headroom. That is not worth dividing a branch. */
+    CROWDED(2),
     UNKNOWN(9),
     COMMON(25);
 
@@ -59,8 +65,8 @@ final class Relief {
   /** A lane that serves so many times {@code split_load} is not merely cold. */
   private static final double VERY_HOT = 5;
 
-  /** Of the others' {@link Machine#stretch}. */
-  private static final double SLOWED = 1.5;
+  /** Of the others' requests. Cold code does not explain that, and it will not pass. */
+  private static final double OUTSTANDING = 2;
 
   /** Figures are noisy, so one calm second does not end an overload. It undoes this much of one. */
   private static final double FADING = 0.25;
@@ -94,11 +100,9 @@ final class Relief {
     // All are judged before any is helped, which changes the figures.
     List<Runnable> due = new ArrayList<>();
     for (BusyLane lane : lanes) {
-      if (isOverloaded(plan, census.rules, lane)) {
+      Cause cause = causeOf(plan, census.rules, lane, leaders);
+      if (cause != null) {
         strainedUntilNanos = clock.nanos() + WARMING_MILLIS * 1_000_000;
-        List<BusyLane> others =
-            leaders.stream().filter(other -> !other.name().equals(lane.name())).toList();
-        Cause cause = causeOf(plan, census.rules, lane, others);
         if (lasted.merge(new Overload(lane.name(), cause), 1 + FADING, Double::sum)
             >= cause.patience) {
           due.add(() -> relieve(plan, census.rules, lane, cause));
@@ -117,29 +121,27 @@ final class Relief {
     return lane.requests() > rules.getSplitLoad() / 2.0;
   }
 
-  private boolean isOverloaded(Plan plan, Rules rules, BusyLane lane) {
+  /** Null if the lane needs no help. */
+  private @Nullable Cause causeOf(Plan plan, Rules rules, BusyLane lane, List<BusyLane> leaders) {
     boolean warming = leadsMuch(lane, rules) && leading.extend(lane.name()) < WARMING_MILLIS;
-    return lane.busy() > (warming ? SATURATED : OVERLOADED) || lane.lacksReserve(plan);
-  }
-
-  private static Cause causeOf(Plan plan, Rules rules, BusyLane lane, List<BusyLane> others) {
+    boolean overloaded =
+        lane.busy() > (warming ? SATURATED : OVERLOADED) || lane.lacksReserve(plan);
+    if (!overloaded && lane.busy() <= HEADROOM_GONE) {
+      return null;
+    }
+    List<BusyLane> others =
+        leaders.stream().filter(other -> !other.name().equals(lane.name())).toList();
     boolean alone = others.isEmpty();
     boolean common = !alone && median(others, BusyLane::busy) > OVERLOADED;
-    boolean busiest =
-        !alone && !common && lane.requests() > HOT * median(others, BusyLane::requests);
-    boolean veryBusy = lane.requests() > VERY_HOT * rules.getSplitLoad();
-    if (!common
-        && lane.stretch() > SLOWED * (alone ? 1 : median(others, BusyLane::stretch))
-        && lane.shards().stream().filter(lane.seat()::isPreferredBy).noneMatch(plan::hasJustMoved)
-        && lane.shards().stream()
-            .flatMap(plan::successors)
-            .anyMatch(to -> !to.machine.isStarved())) {
-      return Cause.SLOWED;
-    } else if (lane.busy() > SATURATED
-        && (busiest || (veryBusy && (alone || lane.servesOneBranch())))) {
+    double times = alone ? 0 : lane.requests() / median(others, BusyLane::requests);
+    boolean veryBusy =
+        lane.requests() > VERY_HOT * rules.getSplitLoad() && (alone || lane.servesOneBranch());
+    if (lane.busy() > SATURATED && (veryBusy || times > (common ? OUTSTANDING : HOT))) {
       return Cause.HOT;
+    } else if (times > OUTSTANDING && !(overloaded && lane.servesOneWholeBranch())) {
+      return Cause.CROWDED;
     }
-    return common ? Cause.COMMON : Cause.UNKNOWN;
+    return !overloaded ? null : common ? Cause.COMMON : Cause.UNKNOWN;
   }
 
   private static double median(List<BusyLane> lanes, ToDoubleFunction<BusyLane> figure) {
@@ -153,12 +155,8 @@ final class Relief {
       return;
     }
     long percent = Math.round(100 * lane.busy());
-    boolean mayDoMore =
-        cause != Cause.SLOWED
-            || lasted.getOrDefault(new Overload(lane.name(), cause), 0.0) >= Cause.UNKNOWN.patience;
     Unloading unloading = new Unloading(plan, rules, lane);
-    if ((cause == Cause.SLOWED && unloading.byHandover())
-        || (mayDoMore && unloading.byAnyMeans())) {
+    if (cause == Cause.CROWDED ? unloading.bySheddingOthers() : unloading.byAnyMeans()) {
       lasted.keySet().removeIf(overload -> overload.lane().equals(lane.name()));
       LOG.info(
           "Relieving {} ({}): a lane is {}% busy with {} requests a second, stretched {} times",

@@ -14,7 +14,7 @@ import org.branchgraph.core.runtime.Lane;
  */
 final class Repacking {
   /** Two parts of a shard are led together again if that leaves the lane clearly below overload. */
-  private static final double GATHERED_MAX = 0.65;
+  private static final double GATHERED_MAX = 0.55;
 
   private static final long GATHER_AFTER_MILLIS = 5000;
   private static final int DOUBLINGS_MAX = 9;

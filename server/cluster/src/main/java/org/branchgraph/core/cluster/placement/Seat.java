@@ -69,7 +69,7 @@ public final class Seat {
     NodeReport said = report == null ? NodeReport.getDefaultInstance() : report;
     available = report != null && !said.getDraining() && !node.getRetiring() && !node.getAbsent();
     working = available && !said.getWarming();
-    ready = working && !returning && !node.getSlow();
+    ready = working && !returning && !node.getSlow() && !said.getStandsAside();
     lanes = new LaneLoads(said, census.groupsOn(node));
     machine.add(said, lanes);
     double held = said.getReplicasList().stream().mapToDouble(ReplicaReport::getBytes).sum();

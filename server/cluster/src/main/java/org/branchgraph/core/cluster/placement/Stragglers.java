@@ -10,8 +10,8 @@ import org.branchgraph.core.runtime.Lane;
 
 /**
  * Marks the nodes whose messages keep taking much longer than their peers', or are often lost, or
- * whose processors are withheld, and takes their leaderships away. A majority does without a slow
- * follower, but every request waits for its leader.
+ * whose processors are withheld or whose disks are slow, and takes their leaderships away. A
+ * majority does without a slow follower, but every request waits for its leader.
  */
 final class Stragglers {
   /** With this much more, a node cannot answer a strong transaction in time. */
@@ -22,6 +22,11 @@ final class Stragglers {
 
   /** It is stolen in slices of many milliseconds, for which every request there waits. */
   private static final double STOLEN_SHARE = 0.25;
+
+  private static final long SYNC_MILLIS = 50;
+
+  /** A full machine that leads so many times the usual commits is late through its own load. */
+  private static final double OUTSTANDING = 1.3;
 
   /** Where all machines are short of processors, some node is always that much behind. */
   private static final int TIMES_USUAL = 5;
@@ -35,6 +40,8 @@ final class Stragglers {
   private static final long SUSPECTED_AFTER_MILLIS = 1500;
 
   private static final long RECOVERED_AFTER_MILLIS = 15_000;
+
+  private static final double SUCCESSOR_BUSY_MAX = 0.95;
 
   private static final String EVERYONE = "";
 
@@ -54,16 +61,25 @@ final class Stragglers {
         Math.max(RESENT_SHARE, TIMES_USUAL * median(census, plan, NodeReport::getResentShare));
     double stolenMax =
         Math.max(STOLEN_SHARE, TIMES_USUAL * median(census, plan, NodeReport::getStolenShare));
+    double syncMillisMax =
+        Math.max(SYNC_MILLIS, TIMES_USUAL * median(census, plan, NodeReport::getSyncMillis));
+    double forkCommitsUsual = OUTSTANDING * plan.usualForkCommits();
     for (Seat seat : plan.working()) {
       String node = seat.node.getAddress();
       boolean slow = seat.node.getSlow();
       NodeReport report = reportOf(census, seat);
       long usual = report.getTravelMillis() - report.getLateMillis();
       int times = slow || changed.wasExtended(node) ? TIMES_USUAL_FOR_SUSPECT : TIMES_USUAL;
-      boolean late =
+      boolean sendsLate =
           (report.getLateMillis() > LATE_MILLIS && report.getTravelMillis() > times * usual)
-              || report.getResentShare() > resentMax
-              || report.getStolenShare() > stolenMax;
+              || report.getResentShare() > resentMax;
+      // Its load would make the next machine as late, and the mark would keep it from being shared.
+      boolean late =
+          (sendsLate && !(seat.machine.isFull() && seat.machine.forkCommits() > forkCommitsUsual))
+              || report.getStolenShare() > stolenMax
+              || (plan.isBusy()
+                  && report.getSyncMillis() > syncMillisMax
+                  && !seat.machine.hasFullLane());
       if (late != slow
           && changed.extend(node) >= (slow ? RECOVERED_AFTER_MILLIS : SLOW_AFTER_MILLIS)
           && !seat.rowChanged) {
@@ -114,7 +130,13 @@ final class Stragglers {
 
   private static void handOver(Plan plan, Seat from, Census.Group group) {
     if (from.isPreferredBy(group) && plan.isFree(group)) {
-      var unused = new Remedies(plan, from, group).handOver(any -> true);
+      // The successor's lane counts what it has just been given, so busy shards part.
+      var unused =
+          new Remedies(plan, from, group)
+              .handOver(
+                  to ->
+                      !group.isPacked()
+                          || to.lanes.busy(group) + from.costOfLeading(group) < SUCCESSOR_BUSY_MAX);
     }
   }
 }

@@ -15,7 +15,7 @@ import org.branchgraph.core.cluster.status.Census;
  * stays clearly less busy than the giver was, and never to a {@link Machine} that is short of
  * cores.
  *
- * <p>Say a lane leads 48 forks, of which one makes half of the commits. The others are split off
+ * <p>Say a lane leads 24 forks, of which one makes half of the commits. The others are split off
  * and handed to a follower, and the busy fork keeps its warm lane. It is divided only if that is
  * not enough, since a branch on several shards commits in two rounds.
  *
@@ -84,25 +84,24 @@ final class Unloading {
 
   /** Returns whether it has planned a change. */
   boolean byAnyMeans() {
-    return Stream.<Predicate<Census.Group>>of(
+    return bySheddingOthers()
+        || tryInTurn(
+            Stream.of(this::splitWithinSet, this::handOver, this::splitForCopy, this::move));
+  }
+
+  /** The lane keeps its busiest fork, and no whole branch is divided. */
+  boolean bySheddingOthers() {
+    return tryInTurn(
+        Stream.of(
             group -> !isDominant(group) && handOver(group),
             group -> isDominant(group) && cutsNoBranch(group) && splitWithinSet(group),
             group -> !isDominant(group) && move(group),
-            this::splitWithinSet,
-            this::handOver,
-            this::splitForCopy,
-            this::move)
-        .anyMatch(remedy -> shards.stream().anyMatch(remedy));
+            group ->
+                group.isPacked() && BusyLane.cutsDividedBranch(group) && splitWithinSet(group)));
   }
 
-  /** For a machine that lacks cores, which a copy would cost more of. */
-  boolean byHandover() {
-    return shards.stream()
-        .anyMatch(
-            group ->
-                group.isPacked()
-                    && new Remedies(plan, from, group)
-                        .handOver(to -> fits(to, to.lanes.busy(group), from.costOfLeading(group))));
+  private boolean tryInTurn(Stream<Predicate<Census.Group>> remedies) {
+    return remedies.anyMatch(remedy -> shards.stream().anyMatch(remedy));
   }
 
   private boolean isDominant(Census.Group group) {
@@ -120,7 +119,7 @@ final class Unloading {
   }
 
   private boolean move(Census.Group group) {
-    return lane.busy() > (isDominant(group) ? WORTH_A_COPY : Relief.OVERLOADED)
+    return lane.busy() > (isDominant(group) ? WORTH_A_COPY : Relief.HEADROOM_GONE)
         && group.isWhole()
         && !plan.hasColdLeader(group)
         && !plan.isRepairing()

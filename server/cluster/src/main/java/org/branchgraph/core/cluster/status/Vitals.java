@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.branchgraph.core.cluster.NodeReport;
 import org.branchgraph.core.cluster.ReplicaReport;
 import org.branchgraph.core.runtime.Clock;
@@ -29,9 +28,9 @@ public final class Vitals {
   private final Clock clock;
   private final NavigableMap<Long, Long> refusalsByHour = new TreeMap<>();
   private final List<FailingJobs> jobs = new ArrayList<>();
+  private final MachineWatch machine = new MachineWatch();
   private Map<Integer, Long> termsLed = Map.of();
   private LongSupplier refusals = () -> 0;
-  private MachineWatch machine = new MachineWatch(() -> new MachineTotals(0, 0, 0, 0));
   private long refusalsCounted = NOT_YET;
   private long refusedAt;
   private long overloadedAt;
@@ -51,9 +50,8 @@ public final class Vitals {
     refusals = total;
   }
 
-  /** Call it before the node starts. */
-  public void watchMachineWith(Supplier<MachineTotals> totals) {
-    machine = new MachineWatch(totals);
+  public MachineWatch machine() {
+    return machine;
   }
 
   /** Call it for every lane before the node starts. */
