@@ -30,6 +30,7 @@ What made the last one small enough to write:
 
 Blocks are read with `pread`, not from a mapping. A page fault in Java code holds up every safepoint, and mapped data would count as resident.
 The index and filter are mapped, so that memory stays bounded and a start reads nothing. Since a mapped page can change under a running node, each line has its own checksum.
+They have since moved to [a cache of the node's own](index-cache.md).
 
 ## The store alone
 

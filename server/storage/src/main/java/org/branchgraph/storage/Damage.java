@@ -30,8 +30,6 @@ public final class Damage {
     return switch (error) {
       case DamagedTableException unused -> true;
       case RocksDBException e -> e.getStatus() != null && isCorruptOrUnreadable(e.getStatus());
-      // How the JVM reports a bad sector under a mapping: later, and so not where it was read.
-      case InternalError e -> Strings.nullToEmpty(e.getMessage()).contains("unsafe memory access");
       default -> false;
     };
   }

@@ -75,6 +75,8 @@ record LocalTableFolder(Path dir) implements TableFolder {
   private static final class MappedFile implements TableFolder.Input {
     private final Arena arena = Arena.ofShared();
     private final FileChannel channel;
+
+    /** Never read, since a page fault would hold up the JVM's next safepoint. */
     private final MemorySegment mapping;
 
     MappedFile(Path file) throws IOException {
@@ -88,8 +90,13 @@ record LocalTableFolder(Path dir) implements TableFolder {
     }
 
     @Override
-    public MemorySegment mapping() {
-      return mapping;
+    public long size() {
+      return mapping.byteSize();
+    }
+
+    @Override
+    public boolean isInMemory(long offset, int length) {
+      return mapping.asSlice(offset, length).isLoaded();
     }
 
     @Override

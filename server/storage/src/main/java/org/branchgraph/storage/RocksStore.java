@@ -54,12 +54,13 @@ public final class RocksStore implements Store, AutoCloseable {
       RocksDB db,
       RocksDatabase database,
       TieredRecords records,
+      HugePages offHeap,
       LongSupplier freeBytes,
       DiskActivity disk,
       boolean partlyOpen) {
     this.partlyOpen = partlyOpen;
     this.disk = disk;
-    offHeap = new HugePages(tuning.rowBytes());
+    this.offHeap = offHeap;
     cache = new ByteCache(offHeap, tuning.rowBytes());
     this.tuning = tuning;
     this.db = db;
@@ -147,19 +148,23 @@ public final class RocksStore implements Store, AutoCloseable {
       ColumnFamilyHandle graph = handles.get(Tuning.COLUMNS.indexOf(Column.GRAPH));
       RocksDatabase database = new RocksDatabase(db, handles, tuning.logBytes());
       undo.add(database::close);
-      TieredRecords records = new TieredRecords(database, new LocalTableFolder(dir));
+      HugePages offHeap = new HugePages(tuning.rowBytes() + tuning.indexBytes());
+      undo.add(offHeap::close);
+      IndexCache indexes = new IndexCache(offHeap, tuning.indexBytes());
+      TieredRecords records = new TieredRecords(database, new LocalTableFolder(dir), indexes);
       undo.add(records::close);
       boolean partlyOpen = false;
       try {
         records.requireTables(Interval.ALL);
         new RecordMigration(db, graph, records, tuning.tableBytes()).run();
-      } catch (IOError | InternalError e) {
+      } catch (IOError e) {
         partlyOpen = toRepair && Damage.is(Throwables.getRootCause(e));
         if (!partlyOpen) {
           throw e;
         }
       }
-      RocksStore store = new RocksStore(tuning, db, database, records, freeBytes, disk, partlyOpen);
+      RocksStore store =
+          new RocksStore(tuning, db, database, records, offHeap, freeBytes, disk, partlyOpen);
       undo.clear();
       return store;
     } catch (IOException | RocksDBException e) {
@@ -345,7 +350,7 @@ public final class RocksStore implements Store, AutoCloseable {
     try {
       reading.run();
       return true;
-    } catch (IOError | InternalError e) {
+    } catch (IOError e) {
       return false;
     }
   }

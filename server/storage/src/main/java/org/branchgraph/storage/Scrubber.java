@@ -53,7 +53,7 @@ public final class Scrubber {
         from = readContent(from);
       }
       return "";
-    } catch (IOError | InternalError e) {
+    } catch (IOError e) {
       return String.valueOf(Throwables.getRootCause(e).getMessage());
     }
   }

@@ -12,14 +12,13 @@ import java.nio.ByteOrder;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.zip.CRC32C;
 import org.branchgraph.core.store.CacheMiss;
 
 /**
  * An immutable file of sorted records, with an index and a Bloom filter by position. Those two are
- * mapped, and so take memory only while the kernel has some to spare. Each of their lines has a
- * checksum, which every look-up verifies, so nothing is read beforehand. Thread-safe.
+ * read through the {@link IndexCache}, so nothing is read beforehand. Each of their lines has a
+ * checksum, which is verified as it enters that cache. Thread-safe.
  *
  * <pre>
  * table       = block* padding filter line* index line* footer
@@ -45,7 +44,6 @@ final class SortedTable extends Shared {
 
   private static final int FILTER_LINE_BITS = (FILTER_LINE_BYTES - Long.BYTES) * Byte.SIZE;
   private static final long ODD = 0x9E3779B97F4A7C15L;
-  private static final long LOOK_PERIOD_NANOS = Duration.ofMillis(200).toNanos();
   private static final int VERIFY_STEP_BYTES = 1 << 16;
   private static final int GUESSES_MAX = 8;
   private static final int FIRST = 0;
@@ -57,19 +55,14 @@ final class SortedTable extends Shared {
   final long bytes;
   final int blocks;
   private final TableFolder.Input file;
-
-  /** Blocks are not read from it, since a page fault would hold up the JVM's next safepoint. */
-  private final MemorySegment mapping;
-
+  private final IndexCache.Pages lines;
   private final int filterLines;
   private final long filterAt;
   private final long indexAt;
   private final long lowestPrefix;
   private final long highestPrefix;
-  private volatile long lookedAtNanos = System.nanoTime() - LOOK_PERIOD_NANOS;
-  private volatile boolean areLinesLoaded;
 
-  SortedTable(long number, TableFolder folder, Path path) throws IOException {
+  SortedTable(long number, TableFolder folder, Path path, IndexCache cache) throws IOException {
     this.number = number;
     this.path = path;
     try {
@@ -78,23 +71,27 @@ final class SortedTable extends Shared {
       throw new DamagedTableException(path, "no file");
     }
     try {
-      mapping = file.mapping();
-      bytes = mapping.byteSize();
-      long footer = bytes - FOOTER_BYTES;
-      if (footer < 0 || mapping.get(WORD, line(footer, FOOTER_BYTES, true)) != MAGIC) {
+      bytes = file.size();
+      long footerAt = bytes - FOOTER_BYTES;
+      if (footerAt < 0 || storedWord(footerAt) != MAGIC) {
         throw new DamagedTableException(path, "no footer");
       }
-      blocks = (int) mapping.get(WORD, footer + Long.BYTES);
-      filterLines = (int) mapping.get(WORD, footer + 2 * Long.BYTES);
-      indexAt = footer - (long) blocks * INDEX_LINE_BYTES;
+      MemorySegment footer = stored(footerAt, bytes, true);
+      if (!isWhole(footer, footerAt, footerAt, FOOTER_BYTES)) {
+        throw damage(footerAt);
+      }
+      blocks = (int) footer.get(WORD, Long.BYTES);
+      filterLines = (int) footer.get(WORD, 2 * Long.BYTES);
+      indexAt = footerAt - (long) blocks * INDEX_LINE_BYTES;
       filterAt = indexAt - (long) filterLines * FILTER_LINE_BYTES;
       // They only steer searches, so damage to them need not keep the store from opening.
-      lowestPrefix = mapping.get(WORD, indexAt + FIRST);
-      highestPrefix = mapping.get(WORD, footer - INDEX_LINE_BYTES + LAST);
-    } catch (IOException | IOError | InternalError e) {
-      free();
+      lowestPrefix = storedWord(indexAt + FIRST);
+      highestPrefix = storedWord(footerAt - INDEX_LINE_BYTES + LAST);
+    } catch (IOException | IOError e) {
+      file.close();
       throw e;
     }
+    lines = cache.open(filterAt, bytes, this::loadWord);
   }
 
   /** Of all words of a line but the last. It depends on the line's place in the file. */
@@ -129,13 +126,9 @@ final class SortedTable extends Shared {
   /** False only if it has no key with the prefix. */
   boolean mayHave(long prefix, boolean mayWait) {
     long at = filterAt + filterLine(prefix, filterLines) * FILTER_LINE_BYTES;
-    if (!mayWait) {
-      lookAtLines();
-    }
-    line(at, FILTER_LINE_BYTES, mayWait);
     for (int probe = 0; probe < FILTER_PROBES; probe++) {
       int bit = filterBit(prefix, probe);
-      if ((mapping.get(WORD, at + bit / Long.SIZE * Long.BYTES) & 1L << bit) == 0) {
+      if ((lines.word(at + bit / Long.SIZE * Long.BYTES, mayWait) & 1L << bit) == 0) {
         return false;
       }
     }
@@ -194,39 +187,58 @@ final class SortedTable extends Shared {
   }
 
   private long indexed(int block, int field, boolean mayWait) {
-    long at = indexAt + (long) block * INDEX_LINE_BYTES;
-    return mapping.get(WORD, line(at, INDEX_LINE_BYTES, mayWait) + field);
+    return lines.word(indexAt + (long) block * INDEX_LINE_BYTES + field, mayWait);
   }
 
-  /** Verifies the line at this offset, and returns the offset. */
-  private long line(long at, int lineBytes, boolean mayWait) {
-    checkAtHand(at, lineBytes, mayWait || areLinesLoaded);
-    if (checksum(mapping, at, lineBytes, at) != mapping.get(WORD, at + lineBytes - Long.BYTES)) {
-      throw damage(at);
+  /** A page with damage is not cached, so that the damage fails only the look-ups that meet it. */
+  private long loadWord(long at, boolean mayWait) {
+    long pageAt = at - at % IndexCache.PAGE_BYTES;
+    long from = Math.max(filterAt, pageAt);
+    MemorySegment page = stored(from, Math.min(bytes, pageAt + IndexCache.PAGE_BYTES), mayWait);
+    long lineAt = at - at % lineBytes(at);
+    if (firstDamage(page, from) < 0) {
+      lines.put(from, page);
+    } else if (!isWhole(page, from, lineAt, lineBytes(at))) {
+      throw damage(lineAt);
     }
-    return at;
+    return page.get(WORD, at - from);
   }
 
-  /** Asking the kernel about each line would triple the cost of a look-up. */
-  private void lookAtLines() {
-    long now = System.nanoTime();
-    if (now - lookedAtNanos >= LOOK_PERIOD_NANOS) {
-      lookedAtNanos = now;
-      areLinesLoaded = mapping.asSlice(filterAt).isLoaded();
-    }
+  /** The footer is laid out as a line of the index. */
+  private int lineBytes(long at) {
+    return at < indexAt ? FILTER_LINE_BYTES : INDEX_LINE_BYTES;
   }
 
-  private void checkAtHand(long at, int length, boolean mayWait) {
-    if (!mayWait && !mapping.asSlice(at, length).isLoaded()) {
-      throw new CacheMiss();
+  /** The offset of the first bad line among those that were read from this one, or -1. */
+  private long firstDamage(MemorySegment read, long from) {
+    for (long at = from; at < from + read.byteSize(); at += lineBytes(at)) {
+      if (!isWhole(read, from, at, lineBytes(at))) {
+        return at;
+      }
     }
+    return -1;
+  }
+
+  private static boolean isWhole(MemorySegment read, long from, long lineAt, int lineBytes) {
+    long at = lineAt - from;
+    return checksum(read, at, lineBytes, lineAt) == read.get(WORD, at + lineBytes - Long.BYTES);
+  }
+
+  private long storedWord(long at) {
+    return stored(at, at + Long.BYTES, true).get(WORD, 0);
+  }
+
+  private MemorySegment stored(long from, long to, boolean mayWait) {
+    return MemorySegment.ofArray(read(from, (int) (to - from), 0, mayWait));
   }
 
   /** Reads at least the one length, and up to the other if the blocks go on so far. */
   byte[] read(long at, int length, int lengthMax, boolean mayWait) {
     int ahead = mayWait ? (int) Math.min(lengthMax, filterAt - at) : 0;
     ByteBuffer into = ByteBuffer.allocate(Math.max(length, ahead));
-    checkAtHand(at, length, mayWait);
+    if (!mayWait && !file.isInMemory(at, length)) {
+      throw new CacheMiss();
+    }
     try {
       while (into.hasRemaining()) {
         if (file.read(into, at + into.position()) < 0) {
@@ -251,13 +263,11 @@ final class SortedTable extends Shared {
     if (path.toFile().length() != bytes) {
       throw new IOError(new DamagedTableException(path, "missing bytes"));
     }
-    // Read first, since a fault under the mapping would be thrown at some later point.
     for (long at = filterAt; at < bytes; at += VERIFY_STEP_BYTES) {
-      read(at, (int) Math.min(VERIFY_STEP_BYTES, bytes - at), 0, true);
-    }
-    line(bytes - FOOTER_BYTES, FOOTER_BYTES, true);
-    for (long at = filterAt; at < indexAt; at += FILTER_LINE_BYTES) {
-      line(at, FILTER_LINE_BYTES, true);
+      long bad = firstDamage(stored(at, Math.min(bytes, at + VERIFY_STEP_BYTES), true), at);
+      if (bad >= 0) {
+        throw damage(bad);
+      }
     }
     BlockReader reader = new BlockReader(this, true);
     for (int block = 0; block < blocks; block++) {
@@ -267,6 +277,7 @@ final class SortedTable extends Shared {
 
   @Override
   void free() {
+    lines.close();
     try {
       file.close();
     } catch (IOException e) {

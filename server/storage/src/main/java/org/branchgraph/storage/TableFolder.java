@@ -2,7 +2,6 @@ package org.branchgraph.storage;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,8 +18,10 @@ public interface TableFolder {
 
   /** A finished file. It can still be read once it is deleted. Thread-safe. */
   interface Input extends Closeable {
-    /** All of its bytes. */
-    MemorySegment mapping();
+    long size();
+
+    /** Whether reading these bytes now would take no disk. */
+    boolean isInMemory(long offset, int length);
 
     /** Returns how many bytes it has read, or -1 at the file's end. */
     int read(ByteBuffer into, long offset) throws IOException;

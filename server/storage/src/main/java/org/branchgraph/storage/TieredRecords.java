@@ -38,6 +38,7 @@ final class TieredRecords implements AutoCloseable {
 
   private final Database database;
   private final TableFolder folder;
+  private final IndexCache indexes;
 
   /** For both tables and tiers. */
   private final AtomicLong lastNumber = new AtomicLong();
@@ -53,8 +54,9 @@ final class TieredRecords implements AutoCloseable {
 
   private volatile TierLayout layout;
 
-  TieredRecords(Database database, TableFolder folder) throws IOException {
+  TieredRecords(Database database, TableFolder folder, IndexCache indexes) throws IOException {
     this.database = database;
+    this.indexes = indexes;
     this.folder = folder;
     byte[] stored = database.get(Column.GRAPH, LAYOUT_KEY);
     layout = stored == null ? new TierLayout(List.of()) : TierLayout.decode(stored, this::open);
@@ -74,7 +76,7 @@ final class TieredRecords implements AutoCloseable {
 
   private @Nullable SortedTable open(long number, Interval keys) throws IOException {
     try {
-      return new SortedTable(number, folder, pathOf(number));
+      return new SortedTable(number, folder, pathOf(number), indexes);
     } catch (DamagedTableException | IOError damage) {
       lost.put(keys, Throwables.getRootCause(damage));
       return null;
@@ -188,7 +190,7 @@ final class TieredRecords implements AutoCloseable {
       }
       writer.finish();
       folder.sync();
-      SortedTable table = new SortedTable(number, folder, path);
+      SortedTable table = new SortedTable(number, folder, path, indexes);
       fileBytes.addAndGet(table.bytes);
       return new Piece(table, new Interval(first, Interval.after(writer.lastKey())), table.bytes);
     } catch (IOException | RuntimeException | Error e) {

@@ -2,6 +2,7 @@ package org.branchgraph.storage;
 
 import java.io.IOError;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.branchgraph.core.runtime.Invariants;
@@ -47,8 +48,13 @@ public final class TieredStore implements AutoCloseable {
   /** For one thread, which does the background work itself where it would have to wait for it. */
   public static TieredStore withoutThreads(
       Database database, TableFolder folder, int logBytes, long tableBytes) {
+    // So few that a test evicts pages.
+    IndexCache indexes =
+        new IndexCache(
+            (bytes, alignment) -> MemorySegment.ofArray(new byte[(int) bytes]),
+            4 * IndexCache.PAGE_BYTES);
     try {
-      TieredRecords records = new TieredRecords(database, folder);
+      TieredRecords records = new TieredRecords(database, folder, indexes);
       return new TieredStore(
           database, records, false, logBytes, tableBytes, () -> Long.MAX_VALUE, () -> false);
     } catch (IOException e) {

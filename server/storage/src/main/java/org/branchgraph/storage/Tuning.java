@@ -48,6 +48,7 @@ final class Tuning implements AutoCloseable {
   private final long diskBytes;
   private final long bufferBytes;
   private final long rowBytes;
+  private final long indexBytes;
   private final long tableBytes;
   private final Cache cache;
   private final SstFileManager files;
@@ -70,8 +71,9 @@ final class Tuning implements AutoCloseable {
     // The columns flush together, so usually two buffers each exist, and not all of them full.
     bufferBytes = fitted(Math.clamp(memoryBytes / 12, 2 * MIB, 128 * MIB), 128);
     rowBytes = memoryBytes / 2;
+    indexBytes = Math.max(MIB, memoryBytes / 16);
     // The write buffers are charged to the block cache, which has whatever they leave.
-    long cacheBytes = Math.max(16 * MIB, memoryBytes - rowBytes - 2L * logBytes());
+    long cacheBytes = Math.max(16 * MIB, memoryBytes - rowBytes - indexBytes - 2L * logBytes());
     cache = own(new LRUCache(cacheBytes, CACHE_SHARD_BITS, false, 0.5));
     buffers = own(new WriteBufferManager(4 * bufferBytes, cache));
     try {
@@ -108,6 +110,11 @@ final class Tuning implements AutoCloseable {
   /** The size of the store's {@link org.branchgraph.core.store.ByteCache}. */
   long rowBytes() {
     return rowBytes;
+  }
+
+  /** The size of the {@link IndexCache}. */
+  long indexBytes() {
+    return indexBytes;
   }
 
   DBOptions database(boolean isNew) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -52,7 +53,10 @@ class DamageTest {
     Path table = unopenable(dir.resolve("records-1.sst"));
     unopenable(dir.resolve("CURRENT"));
 
-    assertThatThrownBy(() -> new SortedTable(1, new LocalTableFolder(dir), table))
+    assertThatThrownBy(
+            () ->
+                new SortedTable(
+                    1, new LocalTableFolder(dir), table, new IndexCache(Arena.ofAuto(), 4096)))
         .matches(Damage::is);
     assertThatThrownBy(() -> Manifest.requireWhole(dir)).matches(Damage::is);
   }

@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.CacheMiss;
@@ -89,6 +90,23 @@ class RocksStoreTest {
 
       nanos.addAndGet(TimeUnit.SECONDS.toNanos(11));
       assertThat(isFound.test(600)).isTrue();
+    }
+  }
+
+  @Test
+  void noReadTouchesAMappedPageWhichTheKernelCouldTakeBack() throws IOException {
+    try (RocksStore store = open()) {
+      fill(store, Column.GRAPH, 200);
+      for (int i = 0; i < 2000; i++) {
+        store.scan(KeyRange.ofPositions(Column.GRAPH, i, i + 1)).close();
+      }
+      assertThat(store.areTablesWhole()).isTrue();
+
+      Pattern resident =
+          Pattern.compile(Pattern.quote(dir.toRealPath() + "/records-") + "(?s:.*?)Rss: +(\\d+)");
+      assertThat(resident.matcher(Files.readString(Path.of("/proc/self/smaps"))).results())
+          .map(found -> found.group(1))
+          .containsOnly("0");
     }
   }
 

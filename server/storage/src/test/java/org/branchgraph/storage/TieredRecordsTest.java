@@ -9,6 +9,7 @@ import com.google.common.primitives.Longs;
 import java.io.IOError;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -220,21 +221,13 @@ class TieredRecordsTest {
   }
 
   @Test
-  void aFaultUnderTheMappingIsDamage() throws IOException {
+  void aTableThatIsCutShortWhileItIsOpenIsDamage() throws IOException {
     try (RocksStore store = open(16 << 20)) {
       fill(store, 150);
-      // Pages past the end of a file fault as those of a bad sector do.
       try (RandomAccessFile file = new RandomAccessFile(tables().getFirst().toFile(), "rw")) {
         file.setLength(0);
       }
-      assertThatThrownBy(
-              () -> {
-                try {
-                  store.get(Column.GRAPH, model.firstKey());
-                } finally {
-                  Thread.sleep(1); // By now the JVM has thrown it.
-                }
-              })
+      assertThatThrownBy(() -> store.get(Column.GRAPH, model.firstKey()))
           .matches(error -> Throwables.getCausalChain(error).stream().anyMatch(Damage::is));
     }
   }
@@ -294,7 +287,10 @@ class TieredRecordsTest {
       db.flush(flush, families);
       try (RocksDatabase database = new RocksDatabase(db, families, 0);
           TieredRecords records =
-              new TieredRecords(database, new LocalTableFolder(Path.of(db.getName())))) {
+              new TieredRecords(
+                  database,
+                  new LocalTableFolder(Path.of(db.getName())),
+                  new IndexCache(Arena.ofAuto(), 4096))) {
         for (int i = 0; i < steps; i++) {
           assertThat(new RecordMigration(db, families.get(1), records, TABLE_BYTES).step())
               .isTrue();

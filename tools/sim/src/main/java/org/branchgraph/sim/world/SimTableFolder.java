@@ -1,7 +1,6 @@
 package org.branchgraph.sim.world;
 
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
@@ -81,8 +80,13 @@ record SimTableFolder(SimFolder folder, Runnable beforeCreate) implements TableF
     }
 
     @Override
-    public MemorySegment mapping() {
-      return MemorySegment.ofArray(bytes);
+    public long size() {
+      return bytes.length;
+    }
+
+    @Override
+    public boolean isInMemory(long offset, int length) {
+      return true;
     }
 
     @Override
