@@ -3,10 +3,10 @@ package org.branchgraph.storage;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static org.branchgraph.storage.LibC.link;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
 import java.lang.invoke.MethodHandle;
@@ -74,11 +74,6 @@ final class HugePages implements SegmentAllocator, AutoCloseable {
     } catch (Throwable e) {
       throw new IllegalStateException(e);
     }
-  }
-
-  private static MethodHandle link(String name, FunctionDescriptor signature) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
   }
 
   @Override

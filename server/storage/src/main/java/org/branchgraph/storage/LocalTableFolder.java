@@ -4,8 +4,6 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -35,7 +33,7 @@ record LocalTableFolder(Path dir) implements TableFolder {
   @Override
   public TableFolder.Input open(Path file) throws IOException {
     try {
-      return new MappedFile(file);
+      return new TableFile(file);
     } catch (IOException e) {
       throw Damage.blame(file, e);
     }
@@ -68,45 +66,6 @@ record LocalTableFolder(Path dir) implements TableFolder {
 
     @Override
     public void close() throws IOException {
-      channel.close();
-    }
-  }
-
-  private static final class MappedFile implements TableFolder.Input {
-    private final Arena arena = Arena.ofShared();
-    private final FileChannel channel;
-
-    /** Never read, since a page fault would hold up the JVM's next safepoint. */
-    private final MemorySegment mapping;
-
-    MappedFile(Path file) throws IOException {
-      channel = FileChannel.open(file);
-      try {
-        mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
-      } catch (IOException e) {
-        close();
-        throw e;
-      }
-    }
-
-    @Override
-    public long size() {
-      return mapping.byteSize();
-    }
-
-    @Override
-    public boolean isInMemory(long offset, int length) {
-      return mapping.asSlice(offset, length).isLoaded();
-    }
-
-    @Override
-    public int read(ByteBuffer into, long offset) throws IOException {
-      return channel.read(into, offset);
-    }
-
-    @Override
-    public void close() throws IOException {
-      arena.close();
       channel.close();
     }
   }

@@ -9,7 +9,6 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.ClosedChannelException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
@@ -245,8 +244,6 @@ final class SortedTable extends Shared {
           throw damage(at);
         }
       }
-    } catch (ClosedChannelException e) {
-      throw new IOError(e);
     } catch (IOException e) {
       // A bad sector mostly gives an error, and not wrong bytes.
       throw new IOError(new DamagedTableException(path, e.getMessage() + " at offset " + at));
