@@ -34,6 +34,17 @@ record Interval(byte[] from, byte[] to) {
     return compareUnsigned(from, key) <= 0 && compareUnsigned(key, to) < 0;
   }
 
+  boolean encloses(Interval other) {
+    return compareUnsigned(from, other.from) <= 0 && compareUnsigned(other.to, to) <= 0;
+  }
+
+  /** The smallest that encloses both. */
+  Interval span(Interval other) {
+    return new Interval(
+        compareUnsigned(from, other.from) <= 0 ? from : other.from,
+        compareUnsigned(to, other.to) >= 0 ? to : other.to);
+  }
+
   boolean overlaps(Interval other) {
     return compareUnsigned(from, other.to) < 0 && compareUnsigned(other.from, to) < 0;
   }

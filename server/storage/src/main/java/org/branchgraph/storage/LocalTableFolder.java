@@ -40,6 +40,15 @@ record LocalTableFolder(Path dir) implements TableFolder {
   }
 
   @Override
+  public TableFolder.Input openPack(Path file) throws IOException {
+    try {
+      return new PackFile(FileChannel.open(file));
+    } catch (IOException e) {
+      throw Damage.blame(file, e);
+    }
+  }
+
+  @Override
   public void delete(Path file) throws IOException {
     Files.deleteIfExists(file);
   }
@@ -48,6 +57,29 @@ record LocalTableFolder(Path dir) implements TableFolder {
   public void sync() throws IOException {
     try (FileChannel channel = FileChannel.open(dir)) {
       channel.force(true);
+    }
+  }
+
+  /** The kernel reads ahead in it, since a scan of keys goes through each pack in order. */
+  private record PackFile(FileChannel channel) implements TableFolder.Input {
+    @Override
+    public long size() throws IOException {
+      return channel.size();
+    }
+
+    @Override
+    public boolean isInMemory(long offset, int length) {
+      return false;
+    }
+
+    @Override
+    public int read(ByteBuffer into, long offset) throws IOException {
+      return channel.read(into, offset);
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
     }
   }
 

@@ -40,6 +40,11 @@ final class MergedSource extends SortedSource {
   }
 
   @Override
+  byte[] packedValue() {
+    return sources[top].packedValue();
+  }
+
+  @Override
   int valueBytes() {
     return sources[top].valueBytes();
   }

@@ -1,5 +1,6 @@
 package org.branchgraph.storage;
 
+import org.branchgraph.core.store.Parcels;
 import com.google.common.base.Throwables;
 import java.io.File;
 import java.io.IOError;
@@ -31,13 +32,14 @@ import org.rocksdb.Slice;
 public final class RocksStore implements Store, AutoCloseable {
   private static final int COPY_BATCH_BYTES = 1 << 20;
   private static final long TABLE_BYTES = 64 << 20;
+  private static final int OPEN_PACKS_MAX = 4096;
 
   private final Tuning tuning;
   private final RocksDB db;
   private final RocksDatabase database;
   private final TieredStore tree;
   private final WriteRate writeRate = new WriteRate(System::nanoTime);
-  private final TieredRecords records;
+  private final DiskColumns columns;
   private final DiskActivity disk;
   private final HugePages offHeap;
   private final ByteCache cache;
@@ -53,7 +55,7 @@ public final class RocksStore implements Store, AutoCloseable {
       Tuning tuning,
       RocksDB db,
       RocksDatabase database,
-      TieredRecords records,
+      DiskColumns columns,
       HugePages offHeap,
       LongSupplier freeBytes,
       DiskActivity disk,
@@ -65,20 +67,12 @@ public final class RocksStore implements Store, AutoCloseable {
     this.tuning = tuning;
     this.db = db;
     this.database = database;
-    this.records = records;
+    this.columns = columns;
     this.freeBytes = freeBytes;
     dir = new File(db.getName());
     compactor = new Compactor(db, this::room, tuning.compactionReads(), this::compactionsGiveWay);
     guard = new CompactionGuard(db, () -> room(dir.getUsableSpace()), compactor::adjustPace);
-    tree =
-        new TieredStore(
-            database,
-            records,
-            partlyOpen,
-            tuning.logBytes(),
-            tuning.tableBytes(),
-            freeBytes,
-            this::upkeepGivesWay);
+    tree = new TieredStore(columns, partlyOpen, tuning.logBytes(), this::room, this::upkeepGivesWay);
     tree.startThreads();
   }
 
@@ -151,12 +145,19 @@ public final class RocksStore implements Store, AutoCloseable {
       HugePages offHeap = new HugePages(tuning.rowBytes() + tuning.indexBytes());
       undo.add(offHeap::close);
       IndexCache indexes = new IndexCache(offHeap, tuning.indexBytes());
-      TieredRecords records = new TieredRecords(database, new LocalTableFolder(dir), indexes);
-      undo.add(records::close);
+      DiskColumns columns =
+          new DiskColumns(
+              database,
+              new LocalTableFolder(dir),
+              indexes,
+              tuning.tableBytes(),
+              Math.clamp(filesMax / 4, 1, OPEN_PACKS_MAX));
+      undo.add(columns::close);
       boolean partlyOpen = false;
       try {
-        records.requireTables(Interval.ALL);
-        new RecordMigration(db, graph, records, tuning.tableBytes()).run();
+        columns.records.requireTables(Interval.ALL);
+        columns.places.requireTables(Interval.ALL);
+        new RecordMigration(db, graph, columns.records, tuning.tableBytes()).run();
       } catch (IOError e) {
         partlyOpen = toRepair && Damage.is(Throwables.getRootCause(e));
         if (!partlyOpen) {
@@ -164,7 +165,7 @@ public final class RocksStore implements Store, AutoCloseable {
         }
       }
       RocksStore store =
-          new RocksStore(tuning, db, database, records, offHeap, freeBytes, disk, partlyOpen);
+          new RocksStore(tuning, db, database, columns, offHeap, freeBytes, disk, partlyOpen);
       undo.clear();
       return store;
     } catch (IOException | RocksDBException e) {
@@ -266,19 +267,45 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   @Override
+  public void usePacks() {
+    tree.usePacks();
+  }
+
+  @Override
+  public boolean usesPacks() {
+    return columns.usesPacks();
+  }
+
+  /** The step is taken before the first file that a release before 0.6.0 would not know. */
+  public void beforePacks(Runnable step) {
+    columns.beforePacks(step);
+  }
+
+  @Override
+  public void noteShardBound(long position) {
+    tree.noteShardBound(position);
+  }
+
+  @Override
+  public Parcels parcels() {
+    return tree.parcels();
+  }
+
+  @Override
   public Room room() {
     return room(freeBytes.getAsLong());
   }
 
   private Room room(long free) {
-    return new Room(dir.getTotalSpace(), free, tuning.files().getTotalSize() + records.fileBytes());
+    return new Room(dir.getTotalSpace(), free, tuning.files().getTotalSize() + columns.fileBytes());
   }
 
   @Override
   public long approximateBytes(KeyRange range) {
     return tree.bufferedBytes(range)
+        + (range.column() == Column.CONTENT ? columns.approximateContentBytes(Interval.of(range)) : 0)
         + (range.column() == Column.GRAPH
-            ? records.approximateBytes(Interval.of(range))
+            ? columns.records.approximateBytes(Interval.of(range))
                 + (partlyOpen ? approximateBytesInRocksDb(range) : 0)
             : approximateBytesInRocksDb(range));
   }
@@ -308,19 +335,21 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public boolean reclaim(KeyRange range) {
     if (range.column() == Column.GRAPH) {
-      return tree.reclaimRecords(range);
+      return tree.reclaim(range);
     }
     tree.drain();
+    boolean packsAreDone = range.column() != Column.CONTENT || tree.reclaim(range);
     try {
       return compactor.compact(family(range.column()), range)
-          && (range.column() != Column.CONTENT || compactor.repack(family(Column.CONTENT)));
+          && (range.column() != Column.CONTENT || compactor.repack(family(Column.CONTENT)))
+          && packsAreDone;
     } catch (RocksDBException e) {
       throw new IOError(e);
     }
   }
 
   StoreFiles files() {
-    return new StoreFiles(db, records);
+    return new StoreFiles(db, columns);
   }
 
   void ignoreReadsOfThisThread() {
@@ -339,8 +368,10 @@ public final class RocksStore implements Store, AutoCloseable {
     return succeeds(
         () -> {
           try (Cursor cursor = scanOnce(range)) {
-            while (cursor.valid()) {
-              cursor.next();
+            for (; cursor.valid(); cursor.next()) {
+              if (range.column() == Column.CONTENT) {
+                cursor.packedValue();
+              }
             }
           }
         });
@@ -374,7 +405,7 @@ public final class RocksStore implements Store, AutoCloseable {
   public void linkTo(Path folder) {
     tree.drain();
     try {
-      records.linkTo(folder, () -> database.linkTo(folder));
+      columns.linkTo(folder, () -> database.linkTo(folder));
     } catch (IOException e) {
       throw new IOError(e);
     }
@@ -382,7 +413,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
   /** The size of the store's files. */
   public long diskBytes() {
-    return sum("total-sst-files-size") + sum("total-blob-file-size") + records.fileBytes();
+    return sum("total-sst-files-size") + sum("total-blob-file-size") + columns.fileBytes();
   }
 
   /** How much compaction has yet to rewrite; if this keeps growing, the disk is too slow. */

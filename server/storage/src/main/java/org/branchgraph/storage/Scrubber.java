@@ -44,6 +44,7 @@ public final class Scrubber {
     stepBegan = System.nanoTime();
     try {
       store.files().verifyManifest();
+      store.files().verifyPacksAreThere();
       for (String table : store.files().tables()) {
         store.files().verifyTable(table);
         rest();
@@ -65,6 +66,7 @@ public final class Scrubber {
         if (!cursor.valid()) {
           return END;
         }
+        cursor.packedValue();
         cursor.next();
       } while (System.nanoTime() - stepBegan < STEP_NANOS);
       return cursor.valid() ? cursor.key() : END;

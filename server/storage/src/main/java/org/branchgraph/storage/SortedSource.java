@@ -1,5 +1,6 @@
 package org.branchgraph.storage;
 
+import org.branchgraph.core.store.PackedContent;
 import org.jspecify.annotations.Nullable;
 
 /** Walks through the last change of each key in some range, in key order, deletions included. */
@@ -18,6 +19,10 @@ abstract class SortedSource implements AutoCloseable {
 
   int valueBytes() {
     return value().length;
+  }
+
+  byte[] packedValue() {
+    return PackedContent.pack(value());
   }
 
   abstract void next();

@@ -260,6 +260,10 @@ final class SortedTable extends Shared {
     if (path.toFile().length() != bytes) {
       throw new IOError(new DamagedTableException(path, "missing bytes"));
     }
+    verifyChecksums();
+  }
+
+  void verifyChecksums() {
     for (long at = filterAt; at < bytes; at += VERIFY_STEP_BYTES) {
       long bad = firstDamage(stored(at, Math.min(bytes, at + VERIFY_STEP_BYTES), true), at);
       if (bad >= 0) {

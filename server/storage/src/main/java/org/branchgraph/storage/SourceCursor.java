@@ -44,6 +44,11 @@ final class SourceCursor implements Cursor {
   }
 
   @Override
+  public byte[] packedValue() {
+    return open().packedValue();
+  }
+
+  @Override
   public int valueBytes() {
     return open().valueBytes();
   }

@@ -1,5 +1,6 @@
 package org.branchgraph.storage;
 
+import java.util.stream.Stream;
 import java.io.IOError;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,7 +19,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
 
 /** Checks the files of an open store, past all of its caches. Damage is an {@link IOError}. */
-record StoreFiles(RocksDB db, TieredRecords records) {
+record StoreFiles(RocksDB db, DiskColumns columns) {
   // From the format of RocksDB's logs, which its manifest has.
   private static final int BLOCK_BYTES = 32 << 10;
   private static final int RECORD_HEADER_BYTES = 7;
@@ -28,7 +29,8 @@ record StoreFiles(RocksDB db, TieredRecords records) {
   List<String> tables() {
     List<String> paths = new ArrayList<>();
     db.getLiveFilesMetaData().forEach(file -> paths.add(file.path() + file.fileName()));
-    records.tiers().stream()
+    Stream.of(columns.records, columns.places)
+        .flatMap(tables -> tables.tiers().stream())
         .flatMap(tier -> tier.pieces().stream())
         .map(piece -> piece.table().path.toString())
         .distinct()
@@ -43,10 +45,10 @@ record StoreFiles(RocksDB db, TieredRecords records) {
       db.disableFileDeletions();
       try {
         for (String name : db.getLiveFiles(false).files) {
-          Path file = Path.of(db.getName(), name);
-          if (Damage.isUnreadable(file)) {
-            throw new DamagedTableException(file, "no access");
-          }
+          require(Path.of(db.getName(), name));
+        }
+        for (Pack pack : columns.packs.all()) {
+          require(columns.packs.series.pathOf(pack.file.number()));
         }
       } finally {
         db.enableFileDeletions();
@@ -56,10 +58,28 @@ record StoreFiles(RocksDB db, TieredRecords records) {
     }
   }
 
+  private static void require(Path file) throws DamagedTableException {
+    if (Damage.isUnreadable(file)) {
+      throw new DamagedTableException(file, "no access");
+    }
+  }
+
+  /** A pack that is open can still be read once it is deleted, but not after the next start. */
+  void verifyPacksAreThere() {
+    for (Pack pack : columns.packs.all()) {
+      Path path = columns.packs.series.pathOf(pack.file.number());
+      if (Files.notExists(path) && columns.packs.all().contains(pack)) {
+        throw new IOError(new DamagedTableException(path, "no file"));
+      }
+    }
+  }
+
   void verifyTable(String path) {
-    if (TieredRecords.isTable(Path.of(path))) {
-      records.verify(Path.of(path));
-      return;
+    for (TieredRecords tables : List.of(columns.records, columns.places)) {
+      if (tables.series.includes(Path.of(path))) {
+        tables.verify(Path.of(path));
+        return;
+      }
     }
     try (Options options = new Options();
         SstFileReader reader = new SstFileReader(options)) {

@@ -18,7 +18,7 @@ public interface TableFolder {
 
   /** A finished file. It can still be read once it is deleted. Thread-safe. */
   interface Input extends Closeable {
-    long size();
+    long size() throws IOException;
 
     /** Whether reading these bytes now would take no disk. */
     boolean isInMemory(long offset, int length);
@@ -35,6 +35,11 @@ public interface TableFolder {
 
   /** Throws {@link java.nio.file.NoSuchFileException} if there is none. */
   Input open(Path file) throws IOException;
+
+  /** As {@link #open}, but cheaply, for a file that is read only by those who may wait. */
+  default Input openPack(Path file) throws IOException {
+    return open(file);
+  }
 
   /** Does nothing if there is no such file. */
   void delete(Path file) throws IOException;

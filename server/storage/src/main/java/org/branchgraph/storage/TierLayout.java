@@ -1,5 +1,8 @@
 package org.branchgraph.storage;
 
+import com.google.common.io.ByteStreams;
+import com.google.common.io.ByteArrayDataOutput;
+import java.nio.ByteBuffer;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -19,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * stored = count(4) tier*
- * tier   = number(8) count(4) piece*
- * piece  = table(8) bytes(8) length(4) from length(4) to
+ * tier   = number(8), and its pieces as a list of {@link FileEntry}
  * </pre>
  */
 final class TierLayout extends Shared {
@@ -41,22 +43,20 @@ final class TierLayout extends Shared {
   }
 
   static TierLayout decode(byte[] stored, Opener opener) throws IOException {
-    DataInputStream in = new DataInputStream(new ByteArrayInputStream(stored));
+    ByteBuffer in = ByteBuffer.wrap(stored);
     Map<Long, SortedTable> opened = new HashMap<>();
     try {
       List<Tier> tiers = new ArrayList<>();
-      for (int tiersLeft = in.readInt(); tiersLeft > 0; tiersLeft--) {
-        Tier tier = new Tier(in.readLong(), new ArrayList<>());
-        for (int piecesLeft = in.readInt(); piecesLeft > 0; piecesLeft--) {
-          long number = in.readLong();
-
-          long bytes = in.readLong();
-          Interval keys = new Interval(in.readNBytes(in.readInt()), in.readNBytes(in.readInt()));
+      for (int tiersLeft = in.getInt(); tiersLeft > 0; tiersLeft--) {
+        Tier tier = new Tier(in.getLong(), new ArrayList<>());
+        for (FileEntry piece : FileEntry.readList(in)) {
+          long number = piece.number();
+          Interval keys = piece.keys();
           SortedTable table =
               opened.containsKey(number) ? opened.get(number) : opener.open(number, keys);
           if (table != null) {
             opened.put(number, table);
-            tier.pieces().add(new Piece(table, keys, bytes));
+            tier.pieces().add(new Piece(table, keys, piece.bytes()));
           }
         }
         tiers.add(tier);
@@ -67,23 +67,18 @@ final class TierLayout extends Shared {
     }
   }
 
-  byte[] encode() throws IOException {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    DataOutputStream out = new DataOutputStream(bytes);
+  byte[] encode() {
+    ByteArrayDataOutput out = ByteStreams.newDataOutput();
     out.writeInt(tiers.size());
     for (Tier tier : tiers) {
       out.writeLong(tier.number());
-      out.writeInt(tier.pieces().size());
-      for (Piece piece : tier.pieces()) {
-        out.writeLong(piece.table().number);
-        out.writeLong(piece.bytes());
-        for (byte[] bound : List.of(piece.keys().from(), piece.keys().to())) {
-          out.writeInt(bound.length);
-          out.write(bound);
-        }
-      }
+      FileEntry.write(
+          tier.pieces().stream()
+              .map(piece -> new FileEntry(piece.table().number, piece.bytes(), piece.keys()))
+              .toList(),
+          out);
     }
-    return bytes.toByteArray();
+    return out.toByteArray();
   }
 
   @Override

@@ -60,8 +60,11 @@ final class TierMerger implements AutoCloseable {
     this.freeBytes = freeBytes;
   }
 
-  void startThread(Consumer<Throwable> failed) {
-    thread = Thread.ofPlatform().name("store-merger").daemon().start(() -> work(failed));
+  /**
+   * @param first is done each time that the thread is woken
+   */
+  void startThread(DiskWork first, Consumer<Throwable> failed) {
+    thread = Thread.ofPlatform().name("store-merger").daemon().start(() -> work(first, failed));
   }
 
   /** To be told when the tiers have changed. */
@@ -76,10 +79,11 @@ final class TierMerger implements AutoCloseable {
     }
   }
 
-  private void work(Consumer<Throwable> failed) {
+  private void work(DiskWork first, Consumer<Throwable> failed) {
     try {
       for (due.acquireUninterruptibly(); !closed; due.acquireUninterruptibly()) {
         due.drainPermits();
+        first.run();
         compactDue();
       }
     } catch (IOException | RuntimeException | Error e) {

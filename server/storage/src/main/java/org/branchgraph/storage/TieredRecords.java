@@ -22,26 +22,22 @@ import org.branchgraph.storage.Tier.Piece;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The graph's records that have left the write buffer, in {@link Tier}s. Their {@link TierLayout}
- * is one value in RocksDB, written in one batch with the other columns' changes, so a crash takes
- * all columns back to the same moment. A table is durable before a layout names it, and is deleted
+ * The graph's records, or the {@link Place}s of content, in {@link Tier}s. Their {@link TierLayout}
+ * is one value in RocksDB, written in one batch with the other columns' changes. A table is durable before a layout names it, and is deleted
  * only after a layout without it is durable. Thread-safe.
  */
 final class TieredRecords implements AutoCloseable {
   /** It sorts before the records that earlier formats kept in the same family. */
   static final byte[] LAYOUT_KEY = {};
 
-  /** RocksDB leaves files with such names alone. */
-  private static final String FILE_PREFIX = "records-";
-
   private static final int RECORDS_PER_PAUSE = 256;
 
   private final Database database;
-  private final TableFolder folder;
+  private final byte[] layoutKey;
   private final IndexCache indexes;
 
-  /** For both tables and tiers. */
-  private final AtomicLong lastNumber = new AtomicLong();
+  /** It numbers the tiers too. */
+  final FileSeries series;
 
   private final AtomicLong fileBytes = new AtomicLong();
   private final List<SortedTable> obsolete = new ArrayList<>();
@@ -54,29 +50,27 @@ final class TieredRecords implements AutoCloseable {
 
   private volatile TierLayout layout;
 
-  TieredRecords(Database database, TableFolder folder, IndexCache indexes) throws IOException {
+  TieredRecords(Database database, byte[] layoutKey, FileSeries series, IndexCache indexes)
+      throws IOException {
     this.database = database;
+    this.layoutKey = layoutKey;
     this.indexes = indexes;
-    this.folder = folder;
-    byte[] stored = database.get(Column.GRAPH, LAYOUT_KEY);
+    this.series = series;
+    byte[] stored = database.get(Column.GRAPH, layoutKey);
     layout = stored == null ? new TierLayout(List.of()) : TierLayout.decode(stored, this::open);
-    Set<Path> named = new HashSet<>();
     for (SortedTable table : layout.tables) {
-      named.add(table.path);
+      series.keep(table.number);
       fileBytes.addAndGet(table.bytes);
-      lastNumber.accumulateAndGet(table.number, Math::max);
     }
-    layout.tiers.forEach(tier -> lastNumber.accumulateAndGet(tier.number(), Math::max));
-    for (Path file : folder.list()) {
-      if (isTable(file) && lost.isEmpty() && !named.contains(file)) {
-        folder.delete(file);
-      }
+    layout.tiers.forEach(tier -> series.skip(tier.number()));
+    if (lost.isEmpty()) {
+      series.deleteUnnamed();
     }
   }
 
   private @Nullable SortedTable open(long number, Interval keys) throws IOException {
     try {
-      return new SortedTable(number, folder, pathOf(number), indexes);
+      return open(number);
     } catch (DamagedTableException | IOError damage) {
       lost.put(keys, Throwables.getRootCause(damage));
       return null;
@@ -93,12 +87,28 @@ final class TieredRecords implements AutoCloseable {
         });
   }
 
-  private Path pathOf(long number) {
-    return folder.pathOf(FILE_PREFIX + number + ".sst");
+  private SortedTable open(long number) throws IOException {
+    return new SortedTable(number, series.folder, series.pathOf(number), indexes);
   }
 
-  static boolean isTable(Path file) {
-    return file.getFileName().toString().startsWith(FILE_PREFIX);
+  /** For {@link #add} or {@link #replace}. The caller holds the tables. */
+  List<Piece> open(List<FileEntry> files) throws IOException {
+    List<Piece> pieces = new ArrayList<>();
+    for (FileEntry file : files) {
+      pieces.add(new Piece(open(file.number()), file.keys(), file.bytes()));
+      fileBytes.addAndGet(file.bytes());
+    }
+    return pieces;
+  }
+
+  /** For a table that is in no tier. */
+  void inspect(FileEntry file, Consumer<SortedTable> inspector) throws IOException {
+    SortedTable table = open(file.number());
+    try {
+      inspector.accept(table);
+    } finally {
+      table.release();
+    }
   }
 
   /** Reads the table against its checksums, unless a merge has replaced it. Slow. */
@@ -172,30 +182,24 @@ final class TieredRecords implements AutoCloseable {
    */
   @Nullable Piece write(SortedSource source, List<Tier> older, long bytesMax, Runnable pause)
       throws IOException {
-    byte[] first = nextToKeep(source, older);
-    if (first == null) {
-      return null;
-    }
-    long number = lastNumber.incrementAndGet();
-    Path path = pathOf(number);
-    try (SortedTableWriter writer = new SortedTableWriter(folder.create(path))) {
+    try (RunWriter writer = new RunWriter(series, Long.MAX_VALUE)) {
       int count = 0;
-      for (byte[] key = first; key != null && writer.bytes() < bytesMax; ) {
+      long bytes = 0;
+      for (byte[] key; (key = nextToKeep(source, older)) != null && bytes < bytesMax; ) {
         if (++count % RECORDS_PER_PAUSE == 0) {
           pause.run();
         }
-        writer.add(key, source.isDeletion() ? null : source.value());
+        bytes = writer.add(key, source.isDeletion() ? null : source.value());
         source.next();
-        key = nextToKeep(source, older);
       }
-      writer.finish();
-      folder.sync();
-      SortedTable table = new SortedTable(number, folder, path, indexes);
-      fileBytes.addAndGet(table.bytes);
-      return new Piece(table, new Interval(first, Interval.after(writer.lastKey())), table.bytes);
-    } catch (IOException | RuntimeException | Error e) {
-      folder.delete(path);
-      throw e;
+      if (count == 0) {
+        return null;
+      }
+      List<FileEntry> table = writer.finish();
+      series.folder.sync();
+      Piece piece = open(table).getFirst();
+      writer.handOver();
+      return piece;
     }
   }
 
@@ -218,31 +222,36 @@ final class TieredRecords implements AutoCloseable {
     return false;
   }
 
-  /** Erases the intervals, lays the changes over what is left, and writes the batch with that. */
-  void add(List<Interval> cleared, SortedSource changes, Consumer<Database.Changes> batch)
-      throws IOException {
+  /** False only if no tier has the key. */
+  boolean mayHave(byte[] key) {
     TierLayout seen = hold();
-    Piece piece;
     try {
-      piece = write(changes, seen.tiers, Long.MAX_VALUE);
+      return mayHave(seen.tiers, new Interval(key, Interval.after(key)));
     } finally {
       seen.release();
     }
-    synchronized (this) {
-      List<Tier> tiers = new ArrayList<>(layout.tiers);
-      cleared.forEach(keys -> tiers.replaceAll(tier -> tier.without(keys)));
-      if (erased != null) {
-        erased.addAll(cleared);
-      }
-      if (piece != null) {
-        tiers.addFirst(new Tier(piece.table().number, List.of(piece)));
-      }
-      if (piece == null && cleared.isEmpty()) {
-        database.write(batch);
-      } else {
-        install(tiers, piece, batch);
-      }
+  }
+
+  /**
+   * Erases the intervals, and lays the pieces over what is left, as the newest tier.
+   *
+   * @param write must write the changes that it is given to the database
+   */
+  synchronized void add(
+      List<Interval> cleared, List<Piece> pieces, Consumer<Consumer<Database.Changes>> write) {
+    if (pieces.isEmpty() && (cleared.isEmpty() || (layout.tiers.isEmpty() && erased == null))) {
+      write.accept(_ -> {});
+      return;
     }
+    List<Tier> tiers = new ArrayList<>(layout.tiers);
+    cleared.forEach(keys -> tiers.replaceAll(tier -> tier.without(keys)));
+    if (erased != null) {
+      erased.addAll(cleared);
+    }
+    if (!pieces.isEmpty()) {
+      tiers.addFirst(new Tier(series.nextNumber(), pieces));
+    }
+    install(tiers, pieces, write);
   }
 
   /** As {@link #hold}, for the one merge at a time that goes on to {@link #replace}. */
@@ -257,8 +266,7 @@ final class TieredRecords implements AutoCloseable {
       long oldest,
       Interval keys,
       @Nullable Piece piece,
-      Consumer<Database.Changes> batch)
-      throws IOException {
+      Consumer<Database.Changes> batch) {
     List<Tier> tiers = new ArrayList<>();
     Tier target = new Tier(oldest, List.of());
     for (Tier tier : layout.tiers) {
@@ -275,20 +283,23 @@ final class TieredRecords implements AutoCloseable {
     erased = null;
     tiers.add(target);
     tiers.sort(Comparator.comparingLong(Tier::number).reversed());
-    install(tiers, piece, batch);
+    install(
+        tiers,
+        piece == null ? List.of() : List.of(piece),
+        own -> database.write(batch.andThen(own)));
   }
 
-  private void install(List<Tier> tiers, @Nullable Piece added, Consumer<Database.Changes> batch)
-      throws IOException {
+  private void install(
+      List<Tier> tiers, List<Piece> added, Consumer<Consumer<Database.Changes>> write) {
     TierLayout former = layout;
     TierLayout next = new TierLayout(tiers);
     byte[] encoded = next.encode();
-    database.write(batch.andThen(changes -> changes.put(Column.GRAPH, LAYOUT_KEY, encoded)));
+    write.accept(changes -> changes.put(Column.GRAPH, layoutKey, encoded));
     layout = next;
     Set<SortedTable> gone = new LinkedHashSet<>(former.tables);
-    if (added != null) {
-      gone.add(added.table());
-      added.table().release();
+    for (Piece piece : added) {
+      gone.add(piece.table());
+      piece.table().release();
     }
     gone.removeAll(next.tables);
     obsolete.addAll(gone);
@@ -302,25 +313,28 @@ final class TieredRecords implements AutoCloseable {
 
   /** Makes all that RocksDB has been given durable, and deletes the tables that it leaves out. */
   void flush() throws IOException {
+    flush(database::flush);
+  }
+
+  void flush(DiskWork flushDatabase) throws IOException {
     List<SortedTable> gone;
     synchronized (this) {
       gone = List.copyOf(obsolete);
       obsolete.clear();
     }
-    database.flush();
+    flushDatabase.run();
     for (SortedTable table : gone) {
-      folder.delete(table.path);
+      series.folder.delete(table.path);
       fileBytes.addAndGet(-table.bytes);
     }
   }
 
   /** Has the database link its files into a new folder, and adds the tables that they name. */
-  synchronized void linkTo(Path target, Runnable linkDatabase) throws IOException {
+  synchronized void linkTo(Path target, DiskWork linkDatabase) throws IOException {
     linkDatabase.run();
     for (SortedTable table : layout.tables) {
       Files.createLink(target.resolve(table.path.getFileName()), table.path);
     }
-    new LocalTableFolder(target).sync();
   }
 
   @Override

@@ -1,5 +1,9 @@
 package org.branchgraph.storage;
 
+import org.branchgraph.core.store.Parcels;
+import org.branchgraph.core.store.Room;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.io.IOError;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -14,35 +18,43 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The log-structured merge tree within a {@link RocksStore}. Writes gather in a {@link
- * WriteBuffer}. From there the graph's records go to the tables of {@link TieredRecords}, which
- * {@link TierMerger} compacts, and the other columns to the {@link Database}.
+ * WriteBuffer}. From there they go to the {@link DiskColumns}, whose tables two {@link
+ * TierMerger}s compact, and whose packs the {@link Repacker} does.
  *
- * <p>It reaches the disk only through that database and a {@link TableFolder}. On a node, two
- * threads do its background work. The simulation starts neither, and takes their steps itself. The
+ * <p>It reaches the disk only through that database and a {@link TableFolder}. On a node, three
+ * threads do its background work. The simulation starts none, and takes their steps itself. The
  * other methods are as in {@link org.branchgraph.core.store.Store}.
  */
 public final class TieredStore implements AutoCloseable {
   private final Database database;
   private final TieredRecords records;
   private final WriteBuffer buffer;
+  private final DiskColumns columns;
   private final TierMerger merger;
+  private final TierMerger placeMerger;
+  private final Repacker repacker;
+  private final Parcels parcels;
 
   /** Whether some records may be in the database still, or in tables that could not be opened. */
   private final boolean partlyOpen;
 
   TieredStore(
-      Database database,
-      TieredRecords records,
+      DiskColumns columns,
       boolean partlyOpen,
       int logBytes,
-      long tableBytes,
-      LongSupplier freeBytes,
+      Supplier<Room> room,
       BooleanSupplier givesWay) {
-    this.database = database;
-    this.records = records;
+    this.columns = columns;
     this.partlyOpen = partlyOpen;
+    database = columns.database;
+    records = columns.records;
     buffer = new WriteBuffer(logBytes, this::takeOver);
-    merger = new TierMerger(records, tableBytes, freeBytes, givesWay);
+    LongSupplier freeBytes = () -> room.get().freeBytes();
+    merger = new TierMerger(records, columns.tableBytes, freeBytes, givesWay);
+    placeMerger = new TierMerger(columns.places, columns.tableBytes, freeBytes, givesWay);
+    Throttle throttle = new Throttle(givesWay, System::nanoTime, LockSupport::parkNanos);
+    repacker = new Repacker(columns, room, throttle, placeMerger::wake);
+    parcels = new StoredParcels(columns, this::drain, this::wakeMergers);
   }
 
   /** For one thread, which does the background work itself where it would have to wait for it. */
@@ -54,9 +66,8 @@ public final class TieredStore implements AutoCloseable {
             (bytes, alignment) -> MemorySegment.ofArray(new byte[(int) bytes]),
             4 * IndexCache.PAGE_BYTES);
     try {
-      TieredRecords records = new TieredRecords(database, folder, indexes);
-      return new TieredStore(
-          database, records, false, logBytes, tableBytes, () -> Long.MAX_VALUE, () -> false);
+      DiskColumns columns = new DiskColumns(database, folder, indexes, tableBytes, 4);
+      return new TieredStore(columns, false, logBytes, () -> Room.ENDLESS, () -> false);
     } catch (IOException e) {
       throw new IOError(e);
     }
@@ -64,7 +75,9 @@ public final class TieredStore implements AutoCloseable {
 
   void startThreads() {
     buffer.startThread();
-    merger.startThread(buffer::fail);
+    merger.startThread(() -> {}, buffer::fail);
+    placeMerger.startThread(columns.packs::deleteUnread, buffer::fail);
+    columns.packs.onUnread(placeMerger::wake);
   }
 
   /** One step of the writer's thread: it sorts the buffer, and writes out a full one. */
@@ -72,19 +85,30 @@ public final class TieredStore implements AutoCloseable {
     buffer.step();
   }
 
-  /** One step of the merger's thread: it does the compactions that are due. */
+  /** One step of the mergers' threads: they do the compactions that are due. */
   public void stepMerger() {
-    try {
-      merger.compactDue();
-    } catch (IOException e) {
-      throw new IOError(e);
-    }
+    DiskWork.unchecked(merger::compactDue);
+    DiskWork.unchecked(placeMerger::compactDue);
+  }
+
+  public void usePacks() {
+    columns.usePacks();
+  }
+
+  public void noteShardBound(long position) {
+    columns.packs.noteShardBound(position);
+  }
+
+  public Parcels parcels() {
+    return parcels;
   }
 
   public byte @Nullable [] get(Column column, byte[] key) {
     KeyRange only = new KeyRange(column, key, Interval.after(key));
-    if (column != Column.GRAPH) {
+    if (column == Column.META) {
       return buffer.get(only, () -> database.get(column, key));
+    } else if (column == Column.CONTENT) {
+      return buffer.get(only, () -> columns.content(only));
     }
     try (Cursor cursor = scan(only, true)) {
       return cursor.valid() ? cursor.value() : null;
@@ -99,7 +123,9 @@ public final class TieredStore implements AutoCloseable {
             records.requireTables(Interval.of(range));
             records.read(range, true, reading);
           }
-          if (range.column() != Column.GRAPH || partlyOpen) {
+          if (range.column() == Column.CONTENT) {
+            columns.readContent(range, fillsCache, reading);
+          } else if (range.column() == Column.META || partlyOpen) {
             reading.sources.add(new CursorSource(database.scan(range, fillsCache)));
           }
         });
@@ -122,35 +148,14 @@ public final class TieredStore implements AutoCloseable {
 
   private void takeOver(Memtable memtable) {
     merger.admitTier();
-    SourceCursor graph = new SourceCursor();
-    memtable.read(Interval.ALL.in(Column.GRAPH), graph);
-    try {
-      records.add(
-          graph.clears.stream().map(MergedSource.Clear::keys).toList(),
-          graph.merge(),
-          changes -> {
-            addChanges(memtable, Column.META, changes);
-            addChanges(memtable, Column.CONTENT, changes);
-          });
-    } catch (IOException e) {
-      throw new IOError(e);
-    }
-    merger.wake();
+    placeMerger.admitTier();
+    DiskWork.unchecked(() -> columns.add(memtable));
+    wakeMergers();
   }
 
-  private static void addChanges(Memtable memtable, Column column, Database.Changes changes) {
-    SourceCursor reading = new SourceCursor();
-    memtable.read(Interval.ALL.in(column), reading);
-    for (MergedSource.Clear clear : reading.clears) {
-      changes.clear(clear.keys().in(column));
-    }
-    for (SortedSource change = reading.merge(); change.key != null; change.next()) {
-      if (change.isDeletion()) {
-        changes.delete(column, change.key);
-      } else {
-        changes.put(column, change.key, change.value());
-      }
-    }
+  private void wakeMergers() {
+    merger.wake();
+    placeMerger.wake();
   }
 
   /** Returns once the tables and the database have every earlier write. Slow. */
@@ -160,18 +165,19 @@ public final class TieredStore implements AutoCloseable {
 
   public void flush() {
     drain();
-    try {
-      records.flush();
-    } catch (IOException e) {
-      throw new IOError(e);
-    }
+    DiskWork.unchecked(columns::flush);
   }
 
-  /** For a range of the graph's column. */
-  public boolean reclaimRecords(KeyRange range) {
+  /** For a range of records or of content. It leaves what the database has to the caller. */
+  public boolean reclaim(KeyRange range) {
     drain();
     try {
-      return merger.reclaim(Interval.of(range));
+      if (range.column() == Column.GRAPH) {
+        return merger.reclaim(Interval.of(range));
+      }
+      columns.lookForOldContent();
+      // Packs first, since those that are wholly dead need no room to go.
+      return !columns.usesPacks() || (repacker.run() && placeMerger.reclaim(Interval.of(range)));
     } catch (IOException e) {
       throw new IOError(e);
     }
@@ -190,7 +196,7 @@ public final class TieredStore implements AutoCloseable {
   }
 
   long compactionDebtBytes() {
-    return merger.debtBytes();
+    return merger.debtBytes() + placeMerger.debtBytes();
   }
 
   /** Drops what was not flushed. */
@@ -198,6 +204,7 @@ public final class TieredStore implements AutoCloseable {
   public void close() {
     buffer.close();
     merger.close();
-    records.close();
+    placeMerger.close();
+    columns.close();
   }
 }

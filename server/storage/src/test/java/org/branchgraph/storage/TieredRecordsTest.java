@@ -162,7 +162,7 @@ class TieredRecordsTest {
       }
       // It waits for the merge under way, and then does those that are due.
       assertThat(store.reclaim(KeyRange.ofPositions(Column.GRAPH, 0, 1))).isTrue();
-      assertThat(store.files().records().tiers()).hasSizeLessThan(12);
+      assertThat(store.files().columns().records.tiers()).hasSizeLessThan(12);
       long full = tableBytes();
       assertThat(store.approximateBytes(KeyRange.ofPositions(Column.GRAPH, 1500, POSITIONS)))
           .isBetween(full / 4, full / 2);
@@ -289,7 +289,8 @@ class TieredRecordsTest {
           TieredRecords records =
               new TieredRecords(
                   database,
-                  new LocalTableFolder(Path.of(db.getName())),
+                  TieredRecords.LAYOUT_KEY,
+                  new FileSeries(new LocalTableFolder(Path.of(db.getName())), "records-", ".sst"),
                   new IndexCache(Arena.ofAuto(), 4096))) {
         for (int i = 0; i < steps; i++) {
           assertThat(new RecordMigration(db, families.get(1), records, TABLE_BYTES).step())
@@ -302,7 +303,7 @@ class TieredRecordsTest {
     for (int start = 0; start < 2; start++) {
       try (RocksStore store = open(16 << 20)) {
         compare(store.scan(ALL), ALL, model, 0);
-        assertThat(store.diskBytes() - store.files().records().fileBytes()).isLessThan(20_000);
+        assertThat(store.diskBytes() - store.files().columns().records.fileBytes()).isLessThan(20_000);
         fill(store, 100);
       }
     }

@@ -13,6 +13,11 @@ public interface Cursor extends AutoCloseable {
     return value().length;
   }
 
+  /** The value as {@link PackedContent}, which for most content is how the store has it. */
+  default byte[] packedValue() {
+    return PackedContent.pack(value());
+  }
+
   void next();
 
   /** Moves to the first key at or after this one, which must not lie before the range. */

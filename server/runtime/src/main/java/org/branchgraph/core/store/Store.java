@@ -63,6 +63,23 @@ public interface Store {
   /** Makes every earlier write durable. Slow. */
   void flush();
 
+  /**
+   * From now on, content goes to files by shard, and the store takes {@link #parcels}. Releases
+   * before 0.6.0 can then no longer open it. A restart may forget this call.
+   */
+  default void usePacks() {}
+
+  default boolean usesPacks() {
+    return false;
+  }
+
+  /** Says that a shard begins or ends here, so that its content can get files of its own. */
+  default void noteShardBound(long position) {}
+
+  default Parcels parcels() {
+    return Parcels.NONE;
+  }
+
   long approximateBytes(KeyRange range);
 
   /**
