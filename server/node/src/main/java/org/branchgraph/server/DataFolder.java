@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.IOError;
 import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -58,7 +59,10 @@ final class DataFolder implements AutoCloseable {
    */
   private static final String FORMAT = "5";
 
-  private static final Set<String> FORMATS_READ = Set.of("1", "3", "4", FORMAT);
+  /** From the first pack on, which waits until the cluster can no longer go back to 0.5.0. */
+  private static final String FORMAT_WITH_PACKS = "6";
+
+  private static final Set<String> FORMATS_READ = Set.of("1", "3", "4", FORMAT, FORMAT_WITH_PACKS);
   private static final String DESCRIPTION = "node.properties";
   private static final String SET_ASIDE = "set-aside-";
   private static final String STOPPING = "stopping";
@@ -100,12 +104,12 @@ final class DataFolder implements AutoCloseable {
     try {
       folder.acquire();
       String format = folder.checkedFormat(address);
-      if (!format.equals(FORMAT)) {
+      if (format.compareTo(FORMAT) < 0) {
         // From format 3 on, an upgrade moves no data.
         if (format.compareTo("3") < 0 && RocksStore.holdsData(folder.store())) {
           check.run(folder);
         }
-        folder.describe(address);
+        folder.describe(FORMAT, address);
       }
       folder.prepareData();
       Files.deleteIfExists(folder.stoppingMark());
@@ -113,6 +117,17 @@ final class DataFolder implements AutoCloseable {
     } catch (IOException e) {
       folder.close();
       throw e;
+    }
+  }
+
+  /** Keeps the releases before 0.6.0 from opening it. */
+  void notePacks(String address) {
+    try {
+      if (!checkedFormat(address).equals(FORMAT_WITH_PACKS)) {
+        describe(FORMAT_WITH_PACKS, address);
+      }
+    } catch (IOException e) {
+      throw new IOError(e);
     }
   }
 
@@ -308,9 +323,9 @@ final class DataFolder implements AutoCloseable {
   }
 
   /** Durably, and before any data is written, so that no older release ever opens new data. */
-  private void describe(String address) throws IOException {
+  private void describe(String format, String address) throws IOException {
     Path partial = dir.resolve(DESCRIPTION + ".new");
-    String text = "format=%s\naddress=%s\n".formatted(FORMAT, address);
+    String text = "format=%s\naddress=%s\n".formatted(format, address);
     Files.writeString(partial, text, CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
     Files.move(partial, dir.resolve(DESCRIPTION), ATOMIC_MOVE);
     Disk.syncFolder(dir);
@@ -330,7 +345,7 @@ final class DataFolder implements AutoCloseable {
     if (!FORMATS_READ.contains(format)) {
       throw new IOException(
           "%s has format %s, and this release knows only up to %s; run the release that wrote it"
-              .formatted(dir, format, FORMAT));
+              .formatted(dir, format, FORMAT_WITH_PACKS));
     }
     if (!address.equals(description.getProperty("address"))) {
       throw new IOException(

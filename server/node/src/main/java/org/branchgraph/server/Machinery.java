@@ -59,6 +59,8 @@ record Machinery(
             lanes.all().stream().map(Lanes::loopOf).toList(),
             heap);
     RocksStore store = RocksStore.open(folder.store(), storeBytes, cores, Descriptors.FOR_STORE);
+    store.beforePacks(() -> folder.notePacks(address.forPeers()));
+    store.paceBy(pacer);
     Wires wires =
         new Wires(
             generation.guard(transport.network(Traffic.LOG)),

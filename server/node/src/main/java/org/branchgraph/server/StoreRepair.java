@@ -49,6 +49,9 @@ record StoreRepair(DataFolder folder, long memoryBytes) {
                     && (range.column() == Column.META
                         || room.addAndGet(-store.approximateBytes(range)) > 0));
     try (RocksStore rebuilt = open(folder.emptyRebuiltStore())) {
+      if (store.usesPacks()) {
+        rebuilt.usePacks();
+      }
       salvage.whole().forEach(range -> store.copy(range, rebuilt));
       salvage.applyTo(rebuilt);
     }

@@ -18,10 +18,10 @@ class DataFolderTest {
 
   @Test
   void refusesAnUnknownFormat() throws IOException {
-    Files.writeString(dir.resolve("node.properties"), "format=6\naddress=" + ADDRESS);
+    Files.writeString(dir.resolve("node.properties"), "format=7\naddress=" + ADDRESS);
     assertThatIOException()
         .isThrownBy(() -> DataFolder.open(dir, ADDRESS))
-        .withMessageContaining("format 6");
+        .withMessageContaining("format 7");
     assertThat(dir.resolve("data")).doesNotExist();
   }
 

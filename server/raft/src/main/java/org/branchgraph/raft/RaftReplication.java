@@ -129,6 +129,7 @@ public final class RaftReplication implements Replication, Closeable {
       log.finishReplay();
       new SnapshotSpool(host, log.ledger()).recover();
     }
+    SnapshotSpool.discardOthers(host.store().parcels());
     if (host.wal().seal().wasOnlyAway()) {
       host.doubts().raise(true);
     } else if (host.wal().seal().isBroken()) {

@@ -2,6 +2,10 @@ package org.branchgraph.raft;
 
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import org.jspecify.annotations.Nullable;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.store.Parcels;
+import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,16 +28,22 @@ import org.branchgraph.raft.wal.Folder;
 import org.branchgraph.raft.wal.Wal;
 
 /**
- * A received snapshot on its way into the store: a file of {@code length(4) crc(4) chunk}. The
- * ledger says when loading has begun and when it has ended; after a crash in between, the ranges
+ * A received snapshot on its way into the store. Its records and content go straight into a
+ * {@linkplain Parcels parcel}, which the store adopts whole. The group's other rows, and before
+ * cluster version 4 all rows, wait in a file of {@code length(4) crc(4) chunk}, and are then written
+ * one by one.
+ *
+ * <p>The ledger says when loading has begun and when it has ended; after a crash in between, the ranges
  * are cleared and loaded again. All calls are slow, and come one at a time.
  */
 final class SnapshotSpool {
+  private static final String SUFFIX = ".snapshot";
   private static final int HEADER_BYTES = 8;
 
   /** One large sync at the end would hold up the log's syncs. */
   private static final int UNSYNCED_BYTES_MAX = 8 << 20;
 
+  private static final long PARCEL_MARGIN_BYTES_MIN = 1 << 20;
   private static final long AMPLE_BYTES = 4L << 30;
   private static final int AMPLE_PER_SPOOLED = 16;
 
@@ -46,6 +56,9 @@ final class SnapshotSpool {
   private long writtenBytes;
   private long syncedBytes;
   private long loadedBytes;
+  private Parcels.@Nullable Writer parcel;
+  private long parcelBytes;
+  private boolean hasParcel;
 
   /** The room that the chunks which are not loaded yet will take in the store. */
   private long neededBytes;
@@ -56,13 +69,46 @@ final class SnapshotSpool {
     wal = host.wal();
     transfers = host.transfers();
     this.ledger = ledger;
-    name = "group-" + ledger.group() + ".snapshot";
+    name = "group-" + ledger.group() + SUFFIX;
   }
 
   /** Returns whether there is still room to load it, and all else that this node has spooled. */
   boolean append(SnapshotChunk chunk) {
+    try {
+      boolean toParcel =
+          chunk.getAnswers().getForParcel()
+              && chunk.getKeysCount() > 0
+              && Column.valueOf(chunk.getColumn()) != Column.META;
+      if (toParcel) {
+        addToParcel(chunk);
+      }
+      if (chunk.getLast() && parcel != null) {
+        parcel.finish();
+      }
+      if (!toParcel || chunk.getLast()) {
+        addToFile(toParcel ? chunk.toBuilder().clearKeys().clearValues().build() : chunk);
+      }
+      return hasRoomFor(transfers.noteUnloaded(ledger.group(), neededBytes));
+    } catch (IOException e) {
+      throw UNAVAILABLE.because("it cannot be written: " + e.getMessage());
+    }
+  }
+
+  private void addToParcel(SnapshotChunk chunk) throws IOException {
+    if (parcel == null) {
+      parcel = store.parcels().create(name);
+      hasParcel = true;
+    }
+    for (Batch.Put row : rowsOf(chunk)) {
+      parcel.add(row.column(), row.key(), row.value());
+    }
+    parcelBytes += chunk.getSerializedSize();
+  }
+
+  private void addToFile(SnapshotChunk chunk) throws IOException {
     try (Folder.File file = folder.open(name)) {
-      SnapshotChunk spooled = packed(chunk);
+      SnapshotChunk spooled =
+          packed(chunk).toBuilder().setHasParcel(hasParcel && chunk.getLast()).build();
       neededBytes += storeBytes(spooled);
       byte[] bytes = spooled.toByteArray();
       ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
@@ -77,9 +123,6 @@ final class SnapshotSpool {
         file.sync();
         syncedBytes = writtenBytes;
       }
-      return hasRoomFor(transfers.noteUnloaded(ledger.group(), neededBytes));
-    } catch (IOException e) {
-      throw UNAVAILABLE.because("it cannot be spooled: " + e.getMessage());
     }
   }
 
@@ -120,13 +163,16 @@ final class SnapshotSpool {
 
   /** With a margin, since a disk that is full stops the log. */
   private boolean hasRoomFor(long bytes) throws IOException {
-    return folder.usableBytes() >= bytes + Math.min(bytes, store.room().reserveBytes() / 4);
+    long reserve = store.room().reserveBytes();
+    long besideParcel = Math.min(parcelBytes, Math.max(PARCEL_MARGIN_BYTES_MIN, reserve / 2));
+    return folder.usableBytes() >= bytes + Math.max(besideParcel, Math.min(bytes, reserve / 4));
   }
 
   /** Loads one chunk, and returns its size; or -1 once all of them are durably in the store. */
   int loadNext() throws IOException {
     if (loadedBytes == 0) {
-      store.write(clearing());
+      // The adoption clears the others, and after a crash it may have taken place already.
+      store.write(clearing(column -> !hasParcel || column == Column.META));
     }
     SnapshotChunk spooled = read();
     SnapshotChunk chunk = unpacked(spooled);
@@ -138,13 +184,19 @@ final class SnapshotSpool {
     if (!chunk.getLast()) {
       return chunk.getSerializedSize();
     }
-    endLoad();
+    if (!hasParcel || store.parcels().adopt(name, clearing(column -> column != Column.META))) {
+      endLoad();
+    } else {
+      Invariants.check(parcel == null, "only a parcel from before a restart can be missing");
+      abandon();
+    }
     return -1;
   }
 
-  private Batch clearing() {
+  private Batch clearing(Predicate<Column> columns) {
     Batch clearing = new Batch();
-    SnapshotRanges.decode(ledger.state().getReplacingList()).forEach(clearing::clear);
+    SnapshotRanges.decode(ledger.state().getReplacingList()).stream()
+.filter(range -> columns.test(range.column())).forEach(clearing::clear);
     return clearing;
   }
 
@@ -164,10 +216,15 @@ final class SnapshotSpool {
     discard();
   }
 
+  /** At start, once all have recovered: the parcels of groups that had logged nothing yet. */
+  static void discardOthers(Parcels parcels) {
+    parcels.names().stream().filter(name -> name.endsWith(SUFFIX)).forEach(parcels::discard);
+  }
+
   /** The member keeps its log, and fetches its state again as after damage. */
   private void abandon() throws IOException {
     List<KeyRange> ranges = SnapshotRanges.decode(ledger.state().getReplacingList());
-    Batch batch = clearing();
+    Batch batch = clearing(_ -> true);
     batch.put(Column.META, KeyRange.damageMark(ledger.group()), new byte[0]);
     store.write(batch);
     endLoad();
@@ -182,6 +239,7 @@ final class SnapshotSpool {
       spooled = read();
       neededBytes += storeBytes(spooled);
     } while (!spooled.getLast());
+    hasParcel = spooled.getHasParcel();
     loadedBytes = 0;
     return neededBytes;
   }
@@ -195,6 +253,13 @@ final class SnapshotSpool {
     syncedBytes = 0;
     loadedBytes = 0;
     neededBytes = 0;
+    parcelBytes = 0;
+    hasParcel = false;
+    if (parcel != null) {
+      parcel.close();
+      parcel = null;
+    }
+    store.parcels().discard(name);
     folder.delete(name);
   }
 

@@ -40,6 +40,7 @@ final class SnapshotUploads {
 
   private static final class Upload {
     final long transfer;
+    final boolean forParcel;
     final Queue<Scan> scans = new ArrayDeque<>();
     int nextNumber = 1;
     int idleTicks;
@@ -48,8 +49,9 @@ final class SnapshotUploads {
     /** The next chunk is read while the receiver stores the last. */
     @Nullable Promise<SnapshotChunk.Builder> ahead;
 
-    Upload(long transfer) {
-      this.transfer = transfer;
+    Upload(Fetch first) {
+      transfer = first.getTransfer();
+      forParcel = first.getForParcel();
     }
 
     void close() {
@@ -92,7 +94,7 @@ final class SnapshotUploads {
     receivers.put(receiver, 0);
     Upload upload = uploads.get(receiver);
     if (fetch.getNumber() == 0 && start != null) {
-      answer.accept(begin(receiver, fetch.getTransfer()).mergeFrom(start));
+      answer.accept(begin(receiver, fetch).mergeFrom(start));
     } else if (upload != null
         && upload.transfer == fetch.getTransfer()
         && !upload.reading.isDone()) {
@@ -117,7 +119,7 @@ final class SnapshotUploads {
   }
 
   private Promise<SnapshotChunk.Builder> readNext(Upload upload) {
-    return host.workers().submit(lane, () -> read(upload.scans));
+    return host.workers().submit(lane, () -> read(upload.scans, upload.forParcel));
   }
 
   /** A receiver asks for nothing while it loads, but it answers the leader's heartbeats. */
@@ -148,8 +150,8 @@ final class SnapshotUploads {
   }
 
   /** Only the lane writes to these ranges, so cursors opened in one of its turns agree. */
-  private SnapshotChunk.Builder begin(Member receiver, long transfer) {
-    Upload upload = new Upload(transfer);
+  private SnapshotChunk.Builder begin(Member receiver, Fetch first) {
+    Upload upload = new Upload(first);
     Upload former = uploads.put(receiver, upload);
     if (former != null) {
       former.close();
@@ -162,14 +164,15 @@ final class SnapshotUploads {
         .setAppliedIndex(machine.appliedIndex());
   }
 
-  private static SnapshotChunk.Builder read(Queue<Scan> scans) {
+  private static SnapshotChunk.Builder read(Queue<Scan> scans, boolean forParcel) {
     SnapshotChunk.Builder chunk = SnapshotChunk.newBuilder();
     Scan scan = scans.peek();
     if (scan != null) {
       Cursor cursor = scan.cursor();
+      boolean packed = forParcel && scan.column() == Column.CONTENT;
       for (int bytes = 0; cursor.valid() && bytes < CHUNK_BYTES; cursor.next()) {
         byte[] key = cursor.key();
-        byte[] value = cursor.value();
+        byte[] value = packed ? cursor.packedValue() : cursor.value();
         chunk.addKeys(UnsafeByteOperations.unsafeWrap(key));
         chunk.addValues(UnsafeByteOperations.unsafeWrap(value));
         bytes += ROW_OVERHEAD_BYTES + key.length + value.length;

@@ -35,13 +35,13 @@ final class Repacker {
 
   private final DiskColumns columns;
   private final Supplier<Room> room;
-  private final Throttle throttle;
+  private final Upkeep upkeep;
   private final Runnable onNewTier;
 
-  Repacker(DiskColumns columns, Supplier<Room> room, Throttle throttle, Runnable onNewTier) {
+  Repacker(DiskColumns columns, Supplier<Room> room, Upkeep upkeep, Runnable onNewTier) {
     this.columns = columns;
     this.room = room;
-    this.throttle = throttle;
+    this.upkeep = upkeep;
     this.onNewTier = onNewTier;
   }
 
@@ -70,6 +70,7 @@ final class Repacker {
   private void count(List<Pack> packs) {
     // First, so that a loss which the count misses marks them again.
     packs.forEach(pack -> pack.mayHaveShrunk = false);
+    Runnable rests = upkeep.rests(() -> false);
     Map<Long, Long> liveBytes = new HashMap<>();
     for (Interval keys : keysOf(packs)) {
       try (SourceCursor places = placesAmong(keys)) {
@@ -77,7 +78,7 @@ final class Repacker {
           if (Place.decode(places.value()) instanceof Place place) {
             liveBytes.merge(place.pack(), (long) place.length(), Long::sum);
           }
-          throttle.restIfDue();
+          rests.run();
         }
       }
     }
@@ -123,6 +124,7 @@ final class Repacker {
 
   /** Moves some content out of the packs, and returns the keys that are left. */
   private Interval step(Set<Long> packs, Interval keys) throws IOException {
+    Runnable rests = upkeep.rests(() -> false);
     List<Move> moves = new ArrayList<>();
     try (NewFiles.Writer writer = new NewFiles.Writer(columns, Long.MAX_VALUE);
         SourceCursor places = placesAmong(keys)) {
@@ -134,7 +136,7 @@ final class Repacker {
           moves.add(new Move(places.key(), from, writer.packs.move(places.key(), packed, from)));
           bytes += packed.length;
         }
-        throttle.restIfDue();
+        rests.run();
       }
       if (!moves.isEmpty()) {
         writer.packs.finish();

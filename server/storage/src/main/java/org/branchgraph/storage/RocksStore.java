@@ -1,5 +1,6 @@
 package org.branchgraph.storage;
 
+import org.branchgraph.core.runtime.Pacer;
 import org.branchgraph.core.store.Parcels;
 import com.google.common.base.Throwables;
 import java.io.File;
@@ -38,7 +39,7 @@ public final class RocksStore implements Store, AutoCloseable {
   private final RocksDB db;
   private final RocksDatabase database;
   private final TieredStore tree;
-  private final WriteRate writeRate = new WriteRate(System::nanoTime);
+  private final Upkeep upkeep = new Upkeep(() -> room().isLow());
   private final DiskColumns columns;
   private final DiskActivity disk;
   private final HugePages offHeap;
@@ -72,7 +73,7 @@ public final class RocksStore implements Store, AutoCloseable {
     dir = new File(db.getName());
     compactor = new Compactor(db, this::room, tuning.compactionReads(), this::compactionsGiveWay);
     guard = new CompactionGuard(db, () -> room(dir.getUsableSpace()), compactor::adjustPace);
-    tree = new TieredStore(columns, partlyOpen, tuning.logBytes(), this::room, this::upkeepGivesWay);
+    tree = new TieredStore(columns, partlyOpen, tuning.logBytes(), this::room, upkeep);
     tree.startThreads();
   }
 
@@ -230,7 +231,6 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public void write(Batch batch) {
     tree.write(batch);
-    writeRate.note(batch.changes().size());
   }
 
   @Override
@@ -245,15 +245,21 @@ public final class RocksStore implements Store, AutoCloseable {
 
   /** A pace holds for RocksDB's own compactions too, which must not fall behind. */
   private boolean compactionsGiveWay() {
-    return upkeepGivesWay()
+    return upkeep.givesWay()
         && Tuning.COLUMNS.stream()
             .map(this::family)
             .map(family -> db.getColumnFamilyMetaData(family).levels().getFirst())
             .allMatch(level -> level.files().size() < Tuning.LEVEL_ZERO_FILES_TO_SLOW / 2);
   }
 
-  private boolean upkeepGivesWay() {
-    return writeRate.isHigh() && !room().isLow();
+  /** From now on, compactions take only the node's share for background work. */
+  public void paceBy(Pacer pacer) {
+    upkeep.paceBy(pacer);
+  }
+
+  /** For a job that begins on this thread, to be run often. */
+  Runnable rests() {
+    return upkeep.rests(() -> false);
   }
 
   /** How long writers have waited, in all, for a full write buffer to reach the disk. */

@@ -28,6 +28,7 @@ public final class Scrubber {
   private final Consumer<Duration> rest;
   private long stepBegan;
   private long worked;
+  private Runnable rests = () -> {};
 
   /**
    * @param rest waits for so long
@@ -41,6 +42,7 @@ public final class Scrubber {
   public String findDamage() {
     store.ignoreReadsOfThisThread();
     worked = 0;
+    rests = store.rests();
     stepBegan = System.nanoTime();
     try {
       store.files().verifyManifest();
@@ -75,9 +77,11 @@ public final class Scrubber {
 
   private void rest() {
     long step = System.nanoTime() - stepBegan;
+    rests.run();
     long brisk = Math.clamp(BRISK_NANOS - worked, 0, step);
     worked += step;
     rest.accept(Duration.ofNanos(REST_PER_BRISK_WORK * brisk + REST_PER_WORK * (step - brisk)));
+    rests = store.rests();
     stepBegan = System.nanoTime();
   }
 }

@@ -39,7 +39,7 @@ final class TierMerger implements AutoCloseable {
   /** Writes are slowed and never stopped, since one merge may take many minutes. */
   private static final Duration NEW_TIER_DELAY = Duration.ofSeconds(1);
 
-  private final Throttle throttle;
+  private final Upkeep upkeep;
   private final TieredRecords records;
   private final long tableBytes;
   private final LongSupplier freeBytes;
@@ -49,12 +49,8 @@ final class TierMerger implements AutoCloseable {
   private volatile boolean isMerging;
 
   TierMerger(
-      TieredRecords records, long tableBytes, LongSupplier freeBytes, BooleanSupplier givesWay) {
-    throttle =
-        new Throttle(
-            () -> dueAmong(records.tiers()).size() <= DUE_TIERS_TO_HURRY && givesWay.getAsBoolean(),
-            System::nanoTime,
-            LockSupport::parkNanos);
+      TieredRecords records, long tableBytes, LongSupplier freeBytes, Upkeep upkeep) {
+    this.upkeep = upkeep;
     this.records = records;
     this.tableBytes = tableBytes;
     this.freeBytes = freeBytes;
@@ -205,7 +201,8 @@ final class TierMerger implements AutoCloseable {
         }
       }
       SortedSource merged = new MergedSource(sources, List.of());
-      Piece piece = records.write(merged, older, tableBytes, throttle::restIfDue);
+      Runnable rests = upkeep.rests(() -> dueAmong(records.tiers()).size() > DUE_TIERS_TO_HURRY);
+      Piece piece = records.write(merged, older, tableBytes, rests);
       byte[] reached = merged.key == null ? keys.to() : merged.key;
       records.replace(newest, oldest, keys.endingAt(reached), piece, _ -> {});
       return keys.startingAt(reached);

@@ -43,17 +43,16 @@ public final class TieredStore implements AutoCloseable {
       boolean partlyOpen,
       int logBytes,
       Supplier<Room> room,
-      BooleanSupplier givesWay) {
+      Upkeep upkeep) {
     this.columns = columns;
     this.partlyOpen = partlyOpen;
     database = columns.database;
     records = columns.records;
     buffer = new WriteBuffer(logBytes, this::takeOver);
     LongSupplier freeBytes = () -> room.get().freeBytes();
-    merger = new TierMerger(records, columns.tableBytes, freeBytes, givesWay);
-    placeMerger = new TierMerger(columns.places, columns.tableBytes, freeBytes, givesWay);
-    Throttle throttle = new Throttle(givesWay, System::nanoTime, LockSupport::parkNanos);
-    repacker = new Repacker(columns, room, throttle, placeMerger::wake);
+    merger = new TierMerger(records, columns.tableBytes, freeBytes, upkeep);
+    placeMerger = new TierMerger(columns.places, columns.tableBytes, freeBytes, upkeep);
+    repacker = new Repacker(columns, room, upkeep, placeMerger::wake);
     parcels = new StoredParcels(columns, this::drain, this::wakeMergers);
   }
 
@@ -67,7 +66,7 @@ public final class TieredStore implements AutoCloseable {
             4 * IndexCache.PAGE_BYTES);
     try {
       DiskColumns columns = new DiskColumns(database, folder, indexes, tableBytes, 4);
-      return new TieredStore(columns, false, logBytes, () -> Room.ENDLESS, () -> false);
+      return new TieredStore(columns, false, logBytes, () -> Room.ENDLESS, new Upkeep(() -> false));
     } catch (IOException e) {
       throw new IOError(e);
     }

@@ -13,8 +13,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class BackPressureTest {
-  private static final long MILLISECOND = 1_000_000;
-
   @Test
   void theBufferSaysThatItIsBehindWhileItStillHasRoom() {
     CountDownLatch diskAnswers = new CountDownLatch(1);
@@ -33,23 +31,5 @@ class BackPressureTest {
       assertThat(written).isBetween(1500, 1900);
       assertThat(buffer.isBehind()).isFalse();
     }
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0, 10000, 10000", "100, 2400, 2600"})
-  void upkeepTakesAQuarterOfTheTimeOfABusyStoreAndAllOfAQuietOne(
-      int changesPerStep, int leastMillis, int mostMillis) {
-    AtomicLong now = new AtomicLong();
-    WriteRate rate = new WriteRate(now::get);
-    Throttle throttle = new Throttle(rate::isHigh, now::get, now::addAndGet);
-
-    int workedMillis = 0;
-    for (; now.get() < 10_000 * MILLISECOND; workedMillis++) {
-      now.addAndGet(MILLISECOND);
-      rate.note(changesPerStep);
-      throttle.restIfDue();
-    }
-
-    assertThat(workedMillis).isBetween(leastMillis, mostMillis);
   }
 }

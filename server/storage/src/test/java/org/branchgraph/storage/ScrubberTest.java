@@ -2,6 +2,10 @@ package org.branchgraph.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -21,13 +25,19 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@ParameterizedClass
+@ValueSource(strings = {".blob", ".pack"})
 class ScrubberTest {
+  @Parameter String contentFiles;
   @TempDir Path dir;
   private RocksStore store;
 
   @BeforeEach
   void fill() {
     store = RocksStore.open(dir, 256 << 20, 2, 256);
+    if (contentFiles.equals(".pack")) {
+      store.usePacks();
+    }
     Random random = new Random(1);
     Batch batch = new Batch();
     for (int i = 0; i < 1000; i++) {
@@ -47,9 +57,9 @@ class ScrubberTest {
   }
 
   @ParameterizedTest
-  @CsvSource({".sst,GRAPH", ".blob,CONTENT"})
-  void findsOneFlippedBitAndTellsWhichRangeItIsIn(String kind, Column column) throws IOException {
-    flip(largest(kind), 0.55);
+  @EnumSource(names = {"GRAPH", "CONTENT"})
+  void findsOneFlippedBitAndTellsWhichRangeItIsIn(Column column) throws IOException {
+    flip(largest(column == Column.GRAPH ? ".sst" : contentFiles), 0.55);
 
     assertThat(scrub()).isNotEmpty();
     assertThat(store.areTablesWhole()).isEqualTo(column == Column.CONTENT);
@@ -76,14 +86,15 @@ class ScrubberTest {
   @Test
   void findsThatAFileOfContentIsMissing() throws IOException {
     store.close();
-    Files.delete(largest(".blob"));
+    Files.delete(largest(contentFiles));
     store = RocksStore.open(dir, 256 << 20, 2, 256);
-    assertThat(scrub()).contains(".blob");
+    assertThat(scrub()).contains(contentFiles);
+    assertThat(store.areTablesWhole()).isFalse();
   }
 
   @Test
   void damagedContentThatHasBeenErasedHarmsNothing() throws IOException {
-    flip(largest(".blob"), 0.55);
+    flip(largest(contentFiles), 0.55);
     Batch batch = new Batch();
     batch.clear(KeyRange.ofPositions(Column.CONTENT, 100, 900));
     store.write(batch);

@@ -102,7 +102,7 @@ class CollectionTest {
     if (children != null) {
       return Stream.of(children).mapToLong(CollectionTest::contentFileBytes).sum();
     }
-    return file.getName().endsWith(".blob") ? file.length() : 0;
+    return file.getName().endsWith(".pack") ? file.length() : 0;
   }
 
   private static void await(String what, BooleanSupplier condition) throws InterruptedException {

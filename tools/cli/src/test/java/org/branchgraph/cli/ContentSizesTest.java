@@ -62,7 +62,7 @@ class ContentSizesTest {
 
   private long contentOnDisk() {
     return Streams.stream(Files.fileTraverser().breadthFirst(cluster.node(0).dir().toFile()))
-        .filter(file -> file.getName().endsWith(".blob"))
+        .filter(file -> file.getName().endsWith(".pack"))
         .mapToLong(File::length)
         .sum();
   }

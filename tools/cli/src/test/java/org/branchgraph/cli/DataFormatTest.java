@@ -106,7 +106,7 @@ class DataFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1", "2", "3", "4-early", "4", "5"})
+  @ValueSource(strings = {"1", "2", "3", "4-early", "4", "5", "5-0.5.0"})
   void anOlderBackupRestoresWhole(String format) throws IOException {
     unpack(format);
     Path fresh = dir.resolve("fresh");
@@ -119,7 +119,7 @@ class DataFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1-early", "1", "2", "3", "4-early", "4", "5"})
+  @ValueSource(strings = {"1-early", "1", "2", "3", "4-early", "4", "5", "5-0.4.1", "5-0.5.0"})
   void anOlderFolderOpensWithAllItsDataAndTakesWrites(String format) throws IOException {
     unpack(format);
     cluster.up();

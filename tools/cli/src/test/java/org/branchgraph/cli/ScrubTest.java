@@ -36,7 +36,7 @@ class ScrubTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {".sst", ".blob"})
+  @ValueSource(strings = {".sst", ".pack"})
   void aNodeMendsItselfThoughAnotherDiskIsLostAtOnce(String kind) throws IOException {
     String digest = fill(3);
     LocalNode damaged = cluster.node(0);
@@ -62,7 +62,7 @@ class ScrubTest {
   @Test
   void theOnlyCopyIsReportedAndGoesOnServing() throws IOException {
     fill(1);
-    flipABit(cluster.node(0), ".blob");
+    flipABit(cluster.node(0), ".pack");
     assertThat(Poll.until(PATIENCE, () -> status().get("problems").toString().contains("damaged")))
         .isTrue();
 

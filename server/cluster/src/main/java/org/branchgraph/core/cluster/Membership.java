@@ -243,8 +243,8 @@ public final class Membership {
 
   /** Runs in a fiber of the control lane. A node in service needs no catalog to start again. */
   public void join() {
-    parts.catalog().watch(List.of(ClusterVersion.TABLE), this::requireKnownVersion);
-    requireKnownVersion();
+    parts.catalog().watch(List.of(ClusterVersion.TABLE), this::followVersion);
+    followVersion();
     rejoining.start();
     Delta charter = admission.findCluster();
     if (charter != null) {
@@ -272,8 +272,12 @@ public final class Membership {
         "Node {} is in cluster {}", self.getName(), NodeRoster.clusterId(parts.catalog().view()));
   }
 
-  private void requireKnownVersion() {
-    parts.spoken().requireKnown(ClusterVersion.of(parts.catalog().view()));
+  private void followVersion() {
+    int version = ClusterVersion.of(parts.catalog().view());
+    parts.spoken().requireKnown(version);
+    if (version >= ClusterVersion.SINCE_0_6_0) {
+      parts.store().usePacks();
+    }
   }
 
   /** For a change of this node's row. Call it on the control lane. */

@@ -1,5 +1,6 @@
 package org.branchgraph.sim.world;
 
+import org.branchgraph.core.store.PackedContent;
 import java.util.Arrays;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.store.Cursor;
@@ -23,6 +24,15 @@ record ComparedCursor(Cursor real, Cursor model) implements Cursor {
     byte[] value = real.value();
     Invariants.check(Arrays.equals(value, model.value()), "the real store has the model's value");
     return value;
+  }
+
+  @Override
+  public byte[] packedValue() {
+    byte[] packed = real.packedValue();
+    Invariants.check(
+        Arrays.equals(PackedContent.unpack(packed), model.value()) && real.valueBytes() == model.valueBytes(),
+        "the real store has the model's content");
+    return packed;
   }
 
   @Override

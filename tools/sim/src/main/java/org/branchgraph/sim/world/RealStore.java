@@ -1,5 +1,6 @@
 package org.branchgraph.sim.world;
 
+import org.branchgraph.core.store.Parcels;
 import com.google.common.primitives.Longs;
 import java.util.List;
 import org.branchgraph.core.store.Batch;
@@ -11,14 +12,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's real {@link TieredStore} on simulated files. Its buffers and tables are tiny, so that it
- * writes and compacts all the time, and the seed decides when its two threads take a step.
+ * writes and compacts all the time, and the seed decides when its threads take a step.
  */
 final class RealStore {
   private static final int LOG_BYTES = 16 << 10;
   private static final int TABLE_BYTES = 4 << 10;
   private static final double STEP_CHANCE = 0.05;
 
-  /** Holds the number of the last batch. It sorts before all content. */
+  /** Holds the number of the last batch. It sorts before all other rows. */
   private static final byte[] NUMBER_KEY = {};
 
   private final RandomSource random;
@@ -58,11 +59,27 @@ final class RealStore {
     return tree.scan(range, true);
   }
 
-  void write(long number, Batch batch) {
+  TieredStore tree() {
+    return tree;
+  }
+
+  Parcels parcels() {
+    return tree.parcels();
+  }
+
+  boolean adopt(long number, String parcel, Batch batch) {
+    return parcels().adopt(parcel, numbered(number, batch));
+  }
+
+  private static Batch numbered(long number, Batch batch) {
     Batch numbered = new Batch();
     numbered.changes().addAll(batch.changes());
-    numbered.put(Column.CONTENT, NUMBER_KEY, Longs.toByteArray(number));
-    tree.write(numbered);
+    numbered.put(Column.META, NUMBER_KEY, Longs.toByteArray(number));
+    return numbered;
+  }
+
+  void write(long number, Batch batch) {
+    tree.write(numbered(number, batch));
     if (random.chance(STEP_CHANCE)) {
       tree.stepWriter();
     }
@@ -86,8 +103,8 @@ final class RealStore {
   }
 
   void reclaim(KeyRange range) {
-    if (range.column() == Column.GRAPH) {
-      tree.reclaimRecords(range);
+    if (range.column() != Column.META) {
+      tree.reclaim(range);
     }
   }
 
@@ -104,7 +121,7 @@ final class RealStore {
     if (!interrupted) {
       folder.interrupt(
           random.pick(
-              List.<Runnable>of(tree::flush, tree::stepMerger, () -> reclaim(all(Column.GRAPH)))));
+              List.<Runnable>of(tree::flush, tree::stepMerger, () -> reclaim(all(Column.GRAPH)), () -> reclaim(all(Column.CONTENT)))));
     }
     interrupted = false;
     isMerging = false;
@@ -117,7 +134,7 @@ final class RealStore {
     folder.losePower();
     tree = open();
     closed = false;
-    byte[] number = tree.get(Column.CONTENT, NUMBER_KEY);
+    byte[] number = tree.get(Column.META, NUMBER_KEY);
     return number == null ? 0 : Longs.fromByteArray(number);
   }
 

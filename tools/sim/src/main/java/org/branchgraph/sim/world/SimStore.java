@@ -1,5 +1,6 @@
 package org.branchgraph.sim.world;
 
+import org.branchgraph.core.store.Parcels;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.lang.foreign.Arena;
@@ -52,6 +53,8 @@ public final class SimStore implements Store {
   private Room room = Room.ENDLESS;
   private @Nullable RealStore real;
   private long batches;
+  private boolean usesPacks;
+  private final SimParcels parcels = new SimParcels(this);
 
   /** The states to which a crash may take the real store, by the number of their last batch. */
   private final Map<Long, @Nullable Treap[]> recoverable = new HashMap<>();
@@ -138,6 +141,14 @@ public final class SimStore implements Store {
 
   @Override
   public void write(Batch batch) {
+    long number = writeToModel(batch);
+    if (real != null) {
+      real.write(number, batch);
+    }
+  }
+
+  /** Returns the batch's number. */
+  long writeToModel(Batch batch) {
     meter.countWrites(batch.changes().size());
     @Nullable Treap[] next = current.clone();
     for (Batch.Change change : batch.changes()) {
@@ -155,8 +166,37 @@ public final class SimStore implements Store {
     }
     if (real != null) {
       recoverable.put(++batches, next);
-      real.write(batches, batch);
     }
+    return batches;
+  }
+
+  @Nullable RealStore real() {
+    return real;
+  }
+
+  @Override
+  public void usePacks() {
+    usesPacks = true;
+    if (real != null) {
+      real.tree().usePacks();
+    }
+  }
+
+  @Override
+  public boolean usesPacks() {
+    return usesPacks;
+  }
+
+  @Override
+  public void noteShardBound(long position) {
+    if (real != null) {
+      real.tree().noteShardBound(position);
+    }
+  }
+
+  @Override
+  public Parcels parcels() {
+    return parcels;
   }
 
   private static void clear(@Nullable Treap[] trees, KeyRange range) {
@@ -190,6 +230,7 @@ public final class SimStore implements Store {
   public Runnable backUp() {
     @Nullable Treap[] copy = flushed;
     return () -> {
+      parcels.names().forEach(parcels::discard);
       if (real != null) {
         write(replacingAllBy(copy));
       }
@@ -266,12 +307,14 @@ public final class SimStore implements Store {
 
   void crash() {
     cache = null;
+    usesPacks = false;
     if (real == null) {
       current = random.nextBoolean() ? flushed : sampled;
     } else {
       batches = real.crash();
       Invariants.check(recoverable.containsKey(batches), "a crash keeps all that was flushed");
       current = recoverable.getOrDefault(batches, current);
+      parcels.goBackTo(batches);
       compareAll();
     }
     markFlushed();

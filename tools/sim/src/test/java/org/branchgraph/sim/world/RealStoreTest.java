@@ -2,6 +2,11 @@ package org.branchgraph.sim.world;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.branchgraph.core.store.Parcels;
+import org.branchgraph.core.store.Cursor;
+import java.util.Arrays;
+import java.io.UncheckedIOException;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -38,6 +43,7 @@ class RealStoreTest {
           store.runOn(real);
           reached.set(real.interruptAt(change, () -> work(world, store, 150)));
           store.crash();
+          store.parcels().names().forEach(name -> adopt(world, store, name));
           work(world, store, 20);
           store.crash();
         });
@@ -51,8 +57,50 @@ class RealStoreTest {
         store.flush();
       } else if (world.chance(0.02)) {
         store.reclaim(anyRange(world, Column.GRAPH));
+      } else if (world.chance(0.05)) {
+        store.reclaim(anyRange(world, Column.CONTENT));
+      } else if (world.chance(0.05)) {
+        store.usePacks();
+        store.noteShardBound(world.random().nextInt(POSITIONS));
+      } else if (store.usesPacks() && world.chance(0.1)) {
+        workOnParcel(world, store, world.pick(List.of("a", "b")));
       }
     }
+  }
+
+  private static void workOnParcel(World world, SimStore store, String name) {
+    if (!store.parcels().names().contains(name) || world.chance(0.2)) {
+      copyToParcel(world, store, name);
+    } else if (world.chance(0.2)) {
+      store.parcels().discard(name);
+    } else {
+      adopt(world, store, name);
+    }
+  }
+
+  private static void copyToParcel(World world, SimStore store, String name) {
+    try (Parcels.Writer parcel = store.parcels().create(name)) {
+      for (Column column : List.of(Column.GRAPH, Column.CONTENT)) {
+        try (Cursor rows = store.scan(anyRange(world, column))) {
+          for (; rows.valid(); rows.next()) {
+            parcel.add(
+                column, rows.key(), column == Column.GRAPH ? rows.value() : rows.packedValue());
+          }
+        }
+      }
+      parcel.finish();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void adopt(World world, SimStore store, String name) {
+    Batch batch = new Batch();
+    for (Column column : Column.values()) {
+      batch.clear(anyRange(world, column));
+    }
+    batch.put(Column.META, new byte[] {1}, new byte[world.random().nextInt(9)]);
+    assertThat(store.parcels().adopt(name, batch)).isTrue();
   }
 
   private static Batch anyBatch(World world) {
@@ -71,7 +119,8 @@ class RealStoreTest {
       } else {
         byte[] value = new byte[world.random().nextInt(100)];
         world.random().nextBytes(value);
-        batch.put(column, key, value);
+        boolean isLarge = column == Column.CONTENT && world.chance(0.7);
+        batch.put(column, key, isLarge ? Arrays.copyOf(value, 600) : value);
       }
     }
     return batch;

@@ -61,6 +61,8 @@ public record Salvage(
 
   /** Erases the damaged replicas' states, and leaves the marks that have them fetched again. */
   public void applyTo(Store store) {
+    // One that counts as adopted would not bring back the rows that are erased here.
+    store.parcels().names().forEach(store.parcels()::discard);
     Batch batch = new Batch();
     damaged.forEach(
         (group, ranges) -> {

@@ -196,7 +196,7 @@ public final class StatusReport {
             .map(node -> node.getKey().getName())
             .toList());
     addProblem(
-        "A copy was given up, since the disk has no room for it twice over",
+        "A copy was given up, since the disk has no room for it",
         onNodes(NodeReport::getWithoutRoomList, PlacedGroups::name));
     addProblem(
         "A replica was damaged, and is fetching its state again",

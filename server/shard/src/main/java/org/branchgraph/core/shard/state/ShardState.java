@@ -112,6 +112,8 @@ public final class ShardState {
       each(MetaKeys.LAYER, LayerState.parser(), row -> layers.put(row.getLayer(), row));
       each(MetaKeys.SHARED, SharedCommitList.parser(), shared::load);
       activity.load();
+      store.noteShardBound(progress.getShard().getFrom());
+      store.noteShardBound(progress.getShard().getTo());
     }
   }
 
