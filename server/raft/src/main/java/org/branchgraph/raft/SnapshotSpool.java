@@ -2,10 +2,6 @@ package org.branchgraph.raft;
 
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.core.runtime.Invariants;
-import org.branchgraph.core.store.Parcels;
-import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,28 +9,32 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 import org.branchgraph.core.net.Network;
+import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Parcels;
 import org.branchgraph.core.store.Store;
 import org.branchgraph.raft.format.MemberState;
 import org.branchgraph.raft.format.SnapshotChunk;
 import org.branchgraph.raft.wal.Disk;
 import org.branchgraph.raft.wal.Folder;
 import org.branchgraph.raft.wal.Wal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A received snapshot on its way into the store. Its records and content go straight into a
  * {@linkplain Parcels parcel}, which the store adopts whole. The group's other rows, and before
- * cluster version 4 all rows, wait in a file of {@code length(4) crc(4) chunk}, and are then written
- * one by one.
+ * cluster version 4 all rows, wait in a file of {@code length(4) crc(4) chunk}, and are then
+ * written one by one.
  *
- * <p>The ledger says when loading has begun and when it has ended; after a crash in between, the ranges
- * are cleared and loaded again. All calls are slow, and come one at a time.
+ * <p>The ledger says when loading has begun and when it has ended; after a crash in between, the
+ * ranges are cleared and loaded again. All calls are slow, and come one at a time.
  */
 final class SnapshotSpool {
   private static final String SUFFIX = ".snapshot";
@@ -196,7 +196,8 @@ final class SnapshotSpool {
   private Batch clearing(Predicate<Column> columns) {
     Batch clearing = new Batch();
     SnapshotRanges.decode(ledger.state().getReplacingList()).stream()
-.filter(range -> columns.test(range.column())).forEach(clearing::clear);
+        .filter(range -> columns.test(range.column()))
+        .forEach(clearing::clear);
     return clearing;
   }
 

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that has left the write buffer: the tables of records, the {@link Packs} with the tables of
  * their {@link Place}s, and the {@link Database}. Files join it in one write of the database, so a
- * crash takes all columns back to the same moment. Thread-safe: whoever adds files, or must see none
- * added meanwhile, synchronizes on it.
+ * crash takes all columns back to the same moment. Thread-safe: whoever adds files, or must see
+ * none added meanwhile, synchronizes on it.
  *
  * <p>Content from before {@link #usePacks} stays in the database, under the places, until it is
  * erased.

@@ -2,7 +2,8 @@ package org.branchgraph.storage;
 
 /**
  * An immutable file of {@link org.branchgraph.core.store.PackedContent}s, back to back in the order
- * of their keys. It has nothing else: only the {@link Place}s say what lies where, and what is alive.
+ * of their keys. It has nothing else: only the {@link Place}s say what lies where, and what is
+ * alive.
  */
 final class Pack {
   final FileEntry file;

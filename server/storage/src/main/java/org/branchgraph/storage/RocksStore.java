@@ -1,7 +1,5 @@
 package org.branchgraph.storage;
 
-import org.branchgraph.core.runtime.Pacer;
-import org.branchgraph.core.store.Parcels;
 import com.google.common.base.Throwables;
 import java.io.File;
 import java.io.IOError;
@@ -10,11 +8,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.branchgraph.core.runtime.Pacer;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.ByteCache;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Parcels;
 import org.branchgraph.core.store.Room;
 import org.branchgraph.core.store.Store;
 import org.jspecify.annotations.Nullable;
@@ -309,7 +309,9 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public long approximateBytes(KeyRange range) {
     return tree.bufferedBytes(range)
-        + (range.column() == Column.CONTENT ? columns.approximateContentBytes(Interval.of(range)) : 0)
+        + (range.column() == Column.CONTENT
+            ? columns.approximateContentBytes(Interval.of(range))
+            : 0)
         + (range.column() == Column.GRAPH
             ? columns.records.approximateBytes(Interval.of(range))
                 + (partlyOpen ? approximateBytesInRocksDb(range) : 0)

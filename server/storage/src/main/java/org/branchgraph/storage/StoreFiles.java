@@ -1,6 +1,5 @@
 package org.branchgraph.storage;
 
-import java.util.stream.Stream;
 import java.io.IOError;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;

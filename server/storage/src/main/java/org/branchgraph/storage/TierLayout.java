@@ -1,13 +1,9 @@
 package org.branchgraph.storage;
 
-import com.google.common.io.ByteStreams;
 import com.google.common.io.ByteArrayDataOutput;
-import java.nio.ByteBuffer;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
+import com.google.common.io.ByteStreams;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

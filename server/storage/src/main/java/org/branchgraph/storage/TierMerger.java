@@ -8,8 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.branchgraph.storage.Tier.Piece;
@@ -48,8 +46,7 @@ final class TierMerger implements AutoCloseable {
   private volatile boolean closed;
   private volatile boolean isMerging;
 
-  TierMerger(
-      TieredRecords records, long tableBytes, LongSupplier freeBytes, Upkeep upkeep) {
+  TierMerger(TieredRecords records, long tableBytes, LongSupplier freeBytes, Upkeep upkeep) {
     this.upkeep = upkeep;
     this.records = records;
     this.tableBytes = tableBytes;

@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The graph's records, or the {@link Place}s of content, in {@link Tier}s. Their {@link TierLayout}
- * is one value in RocksDB, written in one batch with the other columns' changes. A table is durable before a layout names it, and is deleted
- * only after a layout without it is durable. Thread-safe.
+ * is one value in RocksDB, written in one batch with the other columns' changes. A table is durable
+ * before a layout names it, and is deleted only after a layout without it is durable. Thread-safe.
  */
 final class TieredRecords implements AutoCloseable {
   /** It sorts before the records that earlier formats kept in the same family. */

@@ -1,25 +1,23 @@
 package org.branchgraph.storage;
 
-import org.branchgraph.core.store.Parcels;
-import org.branchgraph.core.store.Room;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 import java.io.IOError;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Parcels;
+import org.branchgraph.core.store.Room;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The log-structured merge tree within a {@link RocksStore}. Writes gather in a {@link
- * WriteBuffer}. From there they go to the {@link DiskColumns}, whose tables two {@link
- * TierMerger}s compact, and whose packs the {@link Repacker} does.
+ * WriteBuffer}. From there they go to the {@link DiskColumns}, whose tables two {@link TierMerger}s
+ * compact, and whose packs the {@link Repacker} does.
  *
  * <p>It reaches the disk only through that database and a {@link TableFolder}. On a node, three
  * threads do its background work. The simulation starts none, and takes their steps itself. The
@@ -39,11 +37,7 @@ public final class TieredStore implements AutoCloseable {
   private final boolean partlyOpen;
 
   TieredStore(
-      DiskColumns columns,
-      boolean partlyOpen,
-      int logBytes,
-      Supplier<Room> room,
-      Upkeep upkeep) {
+      DiskColumns columns, boolean partlyOpen, int logBytes, Supplier<Room> room, Upkeep upkeep) {
     this.columns = columns;
     this.partlyOpen = partlyOpen;
     database = columns.database;

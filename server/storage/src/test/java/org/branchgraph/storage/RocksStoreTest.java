@@ -71,7 +71,8 @@ class RocksStoreTest {
     try (RocksStore store =
         RocksStore.open(dir, 32 << 20, 2, FILES_MAX, () -> 1L << 40, disk, 64 << 20)) {
       fill(store, Column.GRAPH, 60_000);
-      assumeTrue(evict(store.files().columns().records.tiers().getFirst()), "the files are on a disk");
+      assumeTrue(
+          evict(store.files().columns().records.tiers().getFirst()), "the files are on a disk");
       IntPredicate isFound =
           i -> {
             try (Cursor cursor =

@@ -303,7 +303,8 @@ class TieredRecordsTest {
     for (int start = 0; start < 2; start++) {
       try (RocksStore store = open(16 << 20)) {
         compare(store.scan(ALL), ALL, model, 0);
-        assertThat(store.diskBytes() - store.files().columns().records.fileBytes()).isLessThan(20_000);
+        assertThat(store.diskBytes() - store.files().columns().records.fileBytes())
+            .isLessThan(20_000);
         fill(store, 100);
       }
     }

@@ -1,9 +1,9 @@
 package org.branchgraph.sim.world;
 
-import org.branchgraph.core.store.PackedContent;
 import java.util.Arrays;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.store.Cursor;
+import org.branchgraph.core.store.PackedContent;
 
 /** Answers from the real store, and fails the run where that differs from the model. */
 record ComparedCursor(Cursor real, Cursor model) implements Cursor {
@@ -30,7 +30,8 @@ record ComparedCursor(Cursor real, Cursor model) implements Cursor {
   public byte[] packedValue() {
     byte[] packed = real.packedValue();
     Invariants.check(
-        Arrays.equals(PackedContent.unpack(packed), model.value()) && real.valueBytes() == model.valueBytes(),
+        Arrays.equals(PackedContent.unpack(packed), model.value())
+            && real.valueBytes() == model.valueBytes(),
         "the real store has the model's content");
     return packed;
   }

@@ -1,12 +1,12 @@
 package org.branchgraph.sim.world;
 
-import org.branchgraph.core.store.Parcels;
 import com.google.common.primitives.Longs;
 import java.util.List;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Parcels;
 import org.branchgraph.storage.TieredStore;
 import org.jspecify.annotations.Nullable;
 
@@ -121,7 +121,11 @@ final class RealStore {
     if (!interrupted) {
       folder.interrupt(
           random.pick(
-              List.<Runnable>of(tree::flush, tree::stepMerger, () -> reclaim(all(Column.GRAPH)), () -> reclaim(all(Column.CONTENT)))));
+              List.<Runnable>of(
+                  tree::flush,
+                  tree::stepMerger,
+                  () -> reclaim(all(Column.GRAPH)),
+                  () -> reclaim(all(Column.CONTENT)))));
     }
     interrupted = false;
     isMerging = false;

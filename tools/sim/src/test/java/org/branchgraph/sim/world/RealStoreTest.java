@@ -2,17 +2,17 @@ package org.branchgraph.sim.world;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.branchgraph.core.store.Parcels;
-import org.branchgraph.core.store.Cursor;
-import java.util.Arrays;
-import java.io.UncheckedIOException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Parcels;
 import org.branchgraph.sim.Seeds;
 import org.junit.jupiter.api.Test;
 
