@@ -83,7 +83,7 @@ class OldStoreTest {
         store.flush();
       }
     }
-    Files.delete(onlyFile("records-2.sst"));
+    Files.delete(onlyFile("records-3.sst"));
 
     assertOnlyFirstIsSalvaged(other);
   }

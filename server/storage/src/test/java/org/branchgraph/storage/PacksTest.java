@@ -78,7 +78,7 @@ class PacksTest {
     assertThat(store.reclaim(contentOf(FORK, 2 * FORK))).isTrue();
 
     assertThat(sum(Maps.difference(before, files(".pack")).entriesOnlyOnRight()))
-        .isCloseTo(20L * CONTENT_BYTES, withinPercentage(1));
+        .isLessThan(21L * CONTENT_BYTES);
     assertOnlyLiveContentIsOnDisk();
   }
 

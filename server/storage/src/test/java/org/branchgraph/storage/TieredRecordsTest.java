@@ -326,7 +326,7 @@ class TieredRecordsTest {
 
   private List<Path> tables() throws IOException {
     try (Stream<Path> files = Files.list(dir)) {
-      return files.filter(TieredRecords::isTable).toList();
+      return files.filter(file -> file.getFileName().toString().startsWith("records-")).toList();
     }
   }
 

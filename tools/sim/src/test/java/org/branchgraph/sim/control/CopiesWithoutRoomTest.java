@@ -6,6 +6,9 @@ import static org.branchgraph.sim.control.Checks.create;
 import static org.branchgraph.sim.control.Checks.entities;
 import static org.branchgraph.sim.control.Checks.node;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.branchgraph.core.catalog.ClusterVersion;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.ClusterGrpc;
@@ -77,12 +80,14 @@ class CopiesWithoutRoomTest {
         });
   }
 
-  @Test
-  void aNodeStartsThoughItHasNoRoomToFinishLoadingACopy() {
+  /** A parcel needs no more room once it has arrived. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeStartsThoughItHasNoRoomToFinishLoadingACopy(boolean byParcel) {
     Seeds.run(
         8,
         world -> {
-          SimCluster cluster = SimCluster.start(world, SPEC);
+          SimCluster cluster = byParcel ? SimCluster.start(world, SPEC) : beforeParcels(world);
           SimNode joiner = addJoiner(world, cluster);
           // Several chunks, since a crash may come too late for the one that is being loaded.
           for (int i = 0; i < 4; i++) {
@@ -107,7 +112,7 @@ class CopiesWithoutRoomTest {
           joiner.host().folder().setUsableBytes(1000);
 
           joiner.start();
-          assertThat(joiner.host().store().hasDamageMark(1)).isTrue();
+          assertThat(joiner.host().store().hasDamageMark(1)).isEqualTo(!byParcel);
           joiner.host().folder().setUsableBytes(Long.MAX_VALUE);
 
           awaitSettled(cluster, status -> true);
@@ -192,6 +197,18 @@ class CopiesWithoutRoomTest {
           awaitSettled(cluster, status -> node(status, "n2").getReplicas() > 0);
           assertThat(entities(cluster.client(node).branch("main"))).isEqualTo(202);
         });
+  }
+
+  private static SimCluster beforeParcels(World world) {
+    SimCluster cluster = SimCluster.empty(world, SPEC);
+    for (int i = 0; i < SPEC.nodes(); i++) {
+      SimNode node = cluster.addNode();
+      node.crash();
+      node.install(new ClusterVersion("0.5.0", 1, ClusterVersion.SINCE_0_5_0));
+      node.start();
+    }
+    cluster.awaitHealthy();
+    return cluster;
   }
 
   private static SimNode addJoiner(World world, SimCluster cluster) {
