@@ -37,7 +37,6 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [fewer-events](design/fewer-events.md) | Fewer wake-ups, packets and syncs |
 | [reply-bursts](design/reply-bursts.md) | A packed leader's replies, and what else its lane pays for |
 | [short-waits](design/short-waits.md) | A beat of 4 ms, no held reads, and a lane that wakes for its log |
-| [index-cache](design/index-cache.md) | Keeping the tables' indexes where the kernel cannot take them. *Not in the product* |
 | [batching](design/batching.md) | Finding out by trial whether batching pays. *Replaced* |
 | [inherited-reads](design/inherited-reads.md) | Caching what forks inherit, and reading it ahead |
 | [point-reads](design/point-reads.md) | Point reads of what forks inherit |

@@ -25,14 +25,14 @@ record NewFiles(List<FileEntry> records, List<FileEntry> places, List<FileEntry>
 
   /** Closing it deletes the files, unless it has finished. */
   static final class Writer implements Closeable {
-    final RunWriter records;
-    final RunWriter places;
+    final SortedRunWriter records;
+    final SortedRunWriter places;
     final PackWriter packs;
     private final TableFolder folder;
 
     Writer(DiskColumns columns, long tableBytes) {
-      records = new RunWriter(columns.records.series, tableBytes);
-      places = new RunWriter(columns.places.series, tableBytes);
+      records = new SortedRunWriter(columns.records.series, tableBytes);
+      places = new SortedRunWriter(columns.places.series, tableBytes);
       packs = new PackWriter(columns.packs);
       folder = columns.packs.series.folder;
     }

@@ -181,7 +181,7 @@ final class TieredRecords implements AutoCloseable {
    */
   @Nullable Piece write(SortedSource source, List<Tier> older, long bytesMax, Runnable pause)
       throws IOException {
-    try (RunWriter writer = new RunWriter(series, Long.MAX_VALUE)) {
+    try (SortedRunWriter writer = new SortedRunWriter(series, Long.MAX_VALUE)) {
       int count = 0;
       long bytes = 0;
       for (byte[] key; (key = nextToKeep(source, older)) != null && bytes < bytesMax; ) {

@@ -4,10 +4,10 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a sorted run as {@link SortedTable}s of about one size. */
-final class RunWriter extends SeriesWriter<SortedTableWriter> {
+final class SortedRunWriter extends SeriesWriter<SortedTableWriter> {
   private final long tableBytes;
 
-  RunWriter(FileSeries series, long tableBytes) {
+  SortedRunWriter(FileSeries series, long tableBytes) {
     super(series);
     this.tableBytes = tableBytes;
   }
