@@ -282,7 +282,11 @@ class RocksStoreTest {
       fill(store, Column.GRAPH, 100);
     }
     try (Stream<Path> files = Files.list(dir)) {
-      Path table = files.filter(file -> file.getFileName().toString().startsWith("records-")).findAny().orElseThrow();
+      Path table =
+          files
+              .filter(file -> file.getFileName().toString().startsWith("records-"))
+              .findAny()
+              .orElseThrow();
       byte[] bytes = Files.readAllBytes(table);
       bytes[bytes.length / 2] ^= 1;
       Files.write(table, bytes);

@@ -6,13 +6,11 @@ import static org.branchgraph.sim.control.Checks.create;
 import static org.branchgraph.sim.control.Checks.entities;
 import static org.branchgraph.sim.control.Checks.node;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.branchgraph.core.catalog.ClusterVersion;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.MoveRequest;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.cluster.recovery.Salvage;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.store.Column;
@@ -24,6 +22,8 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CopiesWithoutRoomTest {
   private static final SimSpec SPEC =
