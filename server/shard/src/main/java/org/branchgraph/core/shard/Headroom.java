@@ -72,9 +72,10 @@ public final class Headroom {
     Rewrite rewrite = adminCommand.getRewrite();
     if (!accounts.isEmpty()
         && ((rewrite.getPutsCount() > 0 && rewrite.getFreedBytes() == 0)
-            || !rewrite.getPackedPuts().isEmpty()
+            || PackedPuts.areIn(rewrite)
             || adminCommand.getStaging().getWritesCount() > 0)) {
-      admit(log, adminCommand.getSerializedSize(), claimOf(adminCommand));
+      long bytes = (long) adminCommand.getSerializedSize() + PackedPuts.bytesSaved(adminCommand);
+      admit(log, bytes, claimOf(adminCommand));
     }
   }
 
@@ -89,7 +90,7 @@ public final class Headroom {
     } else if (rewrite.getPieceOf() != 0) {
       return Claim.NO_GROWTH;
     }
-    return rewrite.getPackedPuts().isEmpty() ? Claim.GROWTH : Claim.BULK;
+    return PackedPuts.areIn(rewrite) ? Claim.BULK : Claim.GROWTH;
   }
 
   /** What is left for syncs, restores and merges. */

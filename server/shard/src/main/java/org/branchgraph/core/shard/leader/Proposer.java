@@ -1,5 +1,6 @@
 package org.branchgraph.core.shard.leader;
 
+import org.branchgraph.core.shard.PackedPuts;
 import static org.branchgraph.core.runtime.Failure.Kind.NO_REPLY;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
@@ -231,6 +232,7 @@ public final class Proposer {
   Promise<Done> append(Command command) {
     open.addCommands(command);
     openBytes += command.getSerializedSize();
+    openBytes += PackedPuts.bytesSaved(command.getAdminCommand());
 
     Promise<Done> applied = nextEntry();
     if (openBytes >= FULL_ENTRY_BYTES && !hurried) {

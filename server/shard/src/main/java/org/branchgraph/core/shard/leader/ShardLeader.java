@@ -1,5 +1,6 @@
 package org.branchgraph.core.shard.leader;
 
+import org.branchgraph.core.shard.PackedPuts;
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
@@ -485,9 +486,7 @@ public final class ShardLeader {
       versions.forEach(
           each -> replica.requireHolds(Keys.position(rewrite.getLayer(), each.getKey())));
     }
-    for (PageCursor put = PageCursor.of(rewrite.getPackedPuts()); put.valid(); put.next()) {
-      replica.requireHolds(Keys.firstPosition(rewrite.getLayer()) | put.hash());
-    }
+    PackedPuts.forOuterPositions(rewrite, replica::requireHolds);
     log(AdminCommand.newBuilder().setRewrite(rewrite));
     if (!state.admits(rewrite)) {
       throw CONFLICT.because("a later job has taken over the branch, or it is gone");

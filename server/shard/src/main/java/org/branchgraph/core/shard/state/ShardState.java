@@ -1,5 +1,6 @@
 package org.branchgraph.core.shard.state;
 
+import org.branchgraph.core.shard.PackedPuts;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -437,7 +438,7 @@ public final class ShardState {
         freedBytes += rewrite.getFreedBytes();
         rewrite.getRemovalsList().forEach(gone -> StoredValues.remove(batch, layer, gone));
         rewrite.getPutsList().forEach(put -> StoredValues.put(batch, layer, put, put.getStamp()));
-        StoredValues.putAll(batch, layer, PageCursor.of(rewrite.getPackedPuts()));
+        StoredValues.putAll(batch, layer, PackedPuts.of(rewrite));
       }
     }
 

@@ -1,5 +1,7 @@
 package org.branchgraph.core.sync.receive;
 
+import org.branchgraph.core.catalog.ClusterVersion;
+import org.branchgraph.core.shard.PackedPuts;
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
@@ -37,6 +39,9 @@ public final class LayerWriter {
   private static final int BYTES_PER_REWRITE = 1 << 20;
   private static final int REWRITES_AT_ONCE = 4;
 
+  /** Less would not save a page of the log. */
+  private static final int COMPRESSED_BYTES_MIN = 8 << 10;
+
   private record Batch(int shard, Page records) {}
 
   private final Router router;
@@ -63,7 +68,15 @@ public final class LayerWriter {
   }
 
   long put(Page records, Deadline deadline) {
-    return rewrite(records, (rewrite, some) -> rewrite.setPackedPuts(some.getRecords()), deadline);
+    boolean compresses = ClusterVersion.isInForce(ClusterVersion.SINCE_0_6_0, router.map());
+    return rewrite(
+        records,
+        (rewrite, some) ->
+            compresses && some.bytes() >= COMPRESSED_BYTES_MIN
+                ? rewrite.setCompressedPuts(
+                    router.lane().offload(() -> PackedPuts.compress(some)).await())
+                : rewrite.setPackedPuts(some.getRecords()),
+        deadline);
   }
 
   /** A stamp that a replica with one of the keys has closed only if it has all that was put. */
