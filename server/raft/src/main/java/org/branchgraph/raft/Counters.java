@@ -13,12 +13,11 @@ import org.branchgraph.raft.format.Envelope;
  * {@link MemberRejoin}.
  */
 final class Counters {
-  private static final int ABSENCE_TICKS = 3 * LaneDriver.TICKS_PER_SECOND;
   private static final Signal SIGNAL = Signal.getDefaultInstance();
 
-  /** When a member was last heard, and what it had then heard from this one. */
+  /** How far a member has said that it is, and what it had last heard from this one. */
   private static final class Contact {
-    long tick;
+    long applied;
     long checked;
   }
 
@@ -28,9 +27,7 @@ final class Counters {
   private final Alarm alarm;
   private final LaneDriver driver;
   private final Map<Member, Contact> contacts = new HashMap<>();
-  private long ticks;
   private long toldCounter;
-  private long toldTick;
   private long syncedLeap;
 
   Counters(Member self, EntryLog entries, Alarm alarm, LaneDriver driver) {
@@ -72,7 +69,7 @@ final class Counters {
     }
     Contact contact = contactWith(sender);
     contact.checked = envelope.getHeard();
-    contact.tick = ticks;
+    contact.applied = envelope.hasNews() ? envelope.getApplied() : contact.applied;
     ledger.hear(sender, envelope.getCounter(), envelope.getChecked());
     return true;
   }
@@ -96,20 +93,20 @@ final class Counters {
     ledger.omitGap();
   }
 
-  /** Whether this member has gone on writing while another was silent. */
-  boolean isAnyMemberAbsent() {
-    return others().stream().anyMatch(other -> toldTick - contactWith(other).tick > ABSENCE_TICKS);
+  /** The last entry that all other voters are known to have applied. */
+  long appliedByOthers() {
+    return others().stream()
+        .mapToLong(other -> contactWith(other).applied)
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   /** Followers exchange nothing but news. A member that writes nothing has none. */
-  void tick(boolean news) {
-    ticks++;
+  void tick(boolean news, long applied) {
     if (news && toldCounter != ledger.durableCounter()) {
       toldCounter = ledger.durableCounter();
-      toldTick = ticks;
       List<Member> others = others();
       for (Member other : others) {
-        send(other, Envelope.newBuilder().setNews(SIGNAL), false);
+        send(other, Envelope.newBuilder().setNews(SIGNAL).setApplied(applied), false);
       }
       contacts.keySet().retainAll(others);
       ledger.keepHearsay(others);

@@ -31,6 +31,26 @@ class SnapshotTest extends ClusterFixture {
     assertThat(behind.logFiles(".snapshot")).isEmpty();
   }
 
+  /** Some member is always behind, for longer in all than entries are kept for one. */
+  @Test
+  void membersThatAreDownInTurnNeedNoSnapshot() throws IOException {
+    found(3, new Checkpoints.Policy(100, 50, Duration.ofHours(1), 8, 50));
+    for (int turn = 0; turn < 6; turn++) {
+      TestNode down = nodes.get(turn % 3);
+      GroupLedger witness = nodes.get((turn + 1) % 3).entries(GROUP).ledger();
+      down.stop();
+      for (int round = 0; round < 2; round++) {
+        long flushed = witness.state().getFlushedIndex();
+        write(60, 100);
+        await("a checkpoint", () -> witness.state().getFlushedIndex() > flushed);
+      }
+      RecordingMachine journal = start(down);
+      assertConverges(nodes);
+      assertThat(journal.restores).isZero();
+    }
+    await("a shorter log", () -> keepWriting() && leader().entries(GROUP).baseIndex() > 600);
+  }
+
   /** It has begun to send them when a checkpoint drops them. */
   @Test
   void aLeaderOutlivesTheLossOfEntriesThatItIsAboutToSendALaggard() throws IOException {

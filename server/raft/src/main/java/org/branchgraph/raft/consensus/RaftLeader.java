@@ -238,8 +238,8 @@ public final class RaftLeader implements Role {
     others.forEach((member, progress) -> progress.silentTicks = ticks.applyAsInt(member));
   }
 
-  public boolean hasLaggard() {
-    return others.keySet().stream().anyMatch(this::lags);
+  public boolean hasLaggingLearner() {
+    return learner != null && lags(learner);
   }
 
   /** For how many ticks the member has not answered. */
