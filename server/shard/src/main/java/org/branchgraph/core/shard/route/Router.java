@@ -119,6 +119,11 @@ public final class Router {
     return lane;
   }
 
+  /** Runs a job's computing on a worker, at the pace that the node's clients allow. */
+  public <T> T inBackground(Supplier<T> work) {
+    return rpc.pacer().run(lane, work);
+  }
+
   /** This lane's own replica of the shard, if it has one. */
   public @Nullable Replica replicaHere(int shard) {
     return replicas.apply(shard);

@@ -128,9 +128,7 @@ public final class Cutter {
             ? taken.list().stream().map(each -> Probes.sampled(each, stops.getFirst())).toList()
             : taken.list();
     router
-        .lane()
-        .offload(() -> VersionTrail.hashSteps(hashed, stops))
-        .await()
+        .inBackground(() -> VersionTrail.hashSteps(hashed, stops))
         .forEach(step -> cargo.addHashSteps(step.amount().toBytes()));
     return new Cut(Spans.between(span.getFrom(), taken.end()), cargo.build());
   }

@@ -285,7 +285,7 @@ public final class ChunkInbox {
       Chunk chunk = parcel.chunk();
       account.take(ChunkFormat.weight(ChunkFormat.cargoBytes(chunk), chunk.getRecords()), deadline);
       PackedCargo cargo =
-          router.lane().offload(() -> ChunkFormat.unpack(chunk, parcel.label())).await();
+          router.inBackground(() -> ChunkFormat.unpack(chunk, parcel.label()));
       ChunkReceipt receipt =
           writable
               ? new RunWriter(catalog, router, reader, lookups, arrival.catalog(), delivery)

@@ -74,7 +74,7 @@ public final class LayerWriter {
         (rewrite, some) ->
             compresses && some.bytes() >= COMPRESSED_BYTES_MIN
                 ? rewrite.setCompressedPuts(
-                    router.lane().offload(() -> PackedPuts.compress(some)).await())
+                    router.inBackground(() -> PackedPuts.compress(some)))
                 : rewrite.setPackedPuts(some.getRecords()),
         deadline);
   }

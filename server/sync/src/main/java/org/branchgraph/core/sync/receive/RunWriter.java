@@ -149,17 +149,14 @@ final class RunWriter {
 
     Map<ByteString, Sum> below = new HashMap<>();
     if (!inherited.layers().isEmpty()) {
-      List<ByteString> keys = router.lane().offload(() -> terms.inheritedKeys(versions)).await();
+      List<ByteString> keys = router.inBackground(() -> terms.inheritedKeys(versions));
       Iterator<@Nullable ByteString> values = lookups.values(inherited, keys, deadline);
       for (ByteString key : keys) {
         ByteString value = values.next();
         below.put(key, Keys.part(key) == Part.OWNER_HASH ? Sum.parse(value) : Sum.of(key, value));
       }
     }
-    return router
-        .lane()
-        .offload(() -> new OwnerHashes(terms, versions, key -> below.getOrDefault(key, Sum.ZERO)))
-        .await();
+    return router.inBackground(() -> new OwnerHashes(terms, versions, key -> below.getOrDefault(key, Sum.ZERO)));
   }
 
   private List<Version> counted(List<Version> stored, Deadline deadline) {

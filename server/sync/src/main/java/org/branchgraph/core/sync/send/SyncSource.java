@@ -494,10 +494,7 @@ public final class SyncSource {
     CutChunk.Builder chunk =
         CutChunk.newBuilder()
             .setChunk(
-                router
-                    .lane()
-                    .offload(() -> ChunkFormat.write(run, cut.span(), cut.cargo()))
-                    .await())
+                router.inBackground(() -> ChunkFormat.write(run, cut.span(), cut.cargo())))
             .setRecords(cut.cargo().getRecordsCount());
     if (!cut.span().equals(span)) {
       chunk.setRest(piece.getRange().toBuilder().setFrom(cut.span().getTo()));
