@@ -1,6 +1,5 @@
 package org.branchgraph.core.shard.leader;
 
-import org.branchgraph.core.shard.PackedPuts;
 import static org.branchgraph.core.runtime.Failure.Kind.NO_REPLY;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
@@ -18,6 +17,7 @@ import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.Command;
 import org.branchgraph.core.shard.Entry;
+import org.branchgraph.core.shard.PackedPuts;
 import org.branchgraph.core.shard.Prepared;
 import org.branchgraph.core.shard.Progress;
 import org.branchgraph.core.shard.read.EraCheck;

@@ -1,6 +1,5 @@
 package org.branchgraph.core.shard.leader;
 
-import org.branchgraph.core.shard.PackedPuts;
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
@@ -17,7 +16,6 @@ import java.util.function.LongConsumer;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
@@ -33,6 +31,7 @@ import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.Decision;
 import org.branchgraph.core.shard.Fate;
 import org.branchgraph.core.shard.Headroom;
+import org.branchgraph.core.shard.PackedPuts;
 import org.branchgraph.core.shard.Prepared;
 import org.branchgraph.core.shard.Refusal;
 import org.branchgraph.core.shard.Replica;

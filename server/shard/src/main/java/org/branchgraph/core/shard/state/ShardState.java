@@ -1,6 +1,5 @@
 package org.branchgraph.core.shard.state;
 
-import org.branchgraph.core.shard.PackedPuts;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -33,6 +32,7 @@ import org.branchgraph.core.shard.EraEnd;
 import org.branchgraph.core.shard.Horizon;
 import org.branchgraph.core.shard.LayerHold;
 import org.branchgraph.core.shard.LayerState;
+import org.branchgraph.core.shard.PackedPuts;
 import org.branchgraph.core.shard.Prepared;
 import org.branchgraph.core.shard.Progress;
 import org.branchgraph.core.shard.Refusal;

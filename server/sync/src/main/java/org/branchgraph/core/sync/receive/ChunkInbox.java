@@ -284,8 +284,7 @@ public final class ChunkInbox {
     try (Account account = heap.open()) {
       Chunk chunk = parcel.chunk();
       account.take(ChunkFormat.weight(ChunkFormat.cargoBytes(chunk), chunk.getRecords()), deadline);
-      PackedCargo cargo =
-          router.inBackground(() -> ChunkFormat.unpack(chunk, parcel.label()));
+      PackedCargo cargo = router.inBackground(() -> ChunkFormat.unpack(chunk, parcel.label()));
       ChunkReceipt receipt =
           writable
               ? new RunWriter(catalog, router, reader, lookups, arrival.catalog(), delivery)

@@ -1,7 +1,5 @@
 package org.branchgraph.core.sync.receive;
 
-import org.branchgraph.core.catalog.ClusterVersion;
-import org.branchgraph.core.shard.PackedPuts;
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
@@ -12,6 +10,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
@@ -25,6 +24,7 @@ import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.AdminCommand;
 import org.branchgraph.core.shard.LayerState;
+import org.branchgraph.core.shard.PackedPuts;
 import org.branchgraph.core.shard.ReplicaStatus;
 import org.branchgraph.core.shard.Rewrite;
 import org.branchgraph.core.shard.ShardCalls;
@@ -73,8 +73,7 @@ public final class LayerWriter {
         records,
         (rewrite, some) ->
             compresses && some.bytes() >= COMPRESSED_BYTES_MIN
-                ? rewrite.setCompressedPuts(
-                    router.inBackground(() -> PackedPuts.compress(some)))
+                ? rewrite.setCompressedPuts(router.inBackground(() -> PackedPuts.compress(some)))
                 : rewrite.setPackedPuts(some.getRecords()),
         deadline);
   }

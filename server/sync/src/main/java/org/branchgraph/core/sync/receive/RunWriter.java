@@ -156,7 +156,8 @@ final class RunWriter {
         below.put(key, Keys.part(key) == Part.OWNER_HASH ? Sum.parse(value) : Sum.of(key, value));
       }
     }
-    return router.inBackground(() -> new OwnerHashes(terms, versions, key -> below.getOrDefault(key, Sum.ZERO)));
+    return router.inBackground(
+        () -> new OwnerHashes(terms, versions, key -> below.getOrDefault(key, Sum.ZERO)));
   }
 
   private List<Version> counted(List<Version> stored, Deadline deadline) {

@@ -493,8 +493,7 @@ public final class SyncSource {
             .cut(span, records, deadline);
     CutChunk.Builder chunk =
         CutChunk.newBuilder()
-            .setChunk(
-                router.inBackground(() -> ChunkFormat.write(run, cut.span(), cut.cargo())))
+            .setChunk(router.inBackground(() -> ChunkFormat.write(run, cut.span(), cut.cargo())))
             .setRecords(cut.cargo().getRecordsCount());
     if (!cut.span().equals(span)) {
       chunk.setRest(piece.getRange().toBuilder().setFrom(cut.span().getTo()));
