@@ -1,5 +1,6 @@
 package org.branchgraph.raft;
 
+import org.branchgraph.core.runtime.Clock;
 import org.jspecify.annotations.Nullable;
 
 /** Whether a member is quiesced, and the stamps that it has gained that way. */
@@ -35,6 +36,16 @@ final class Quiescence {
 
   long supported() {
     return cohort == null ? supported : Math.max(supported, cohort.supportedFor(member));
+  }
+
+  /** Supports a stamp outside a cohort, if the node's ceiling covers it. */
+  boolean support(long stamp, Ceiling own, @Nullable Clock clock) {
+    if (clock != null) {
+      own.keepAhead(clock, member.driver().lane());
+    }
+    boolean isCovered = own.durable() >= stamp;
+    supported = isCovered ? Math.max(supported, stamp) : supported;
+    return isCovered;
   }
 
   void begin(Cohort joined, long lastIndex, Runnable whenEnded) {

@@ -1,5 +1,6 @@
 package org.branchgraph.raft;
 
+import org.branchgraph.raft.consensus.Log;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.annotations.VisibleForTesting;
@@ -34,6 +35,9 @@ public final class RaftLog implements ReplicatedLog {
   private @Nullable Promise<Done> destroyed;
   private boolean changing;
   private boolean givenUp;
+
+  /** Where the log ended when this member last promised a stamp as the leader. */
+  private long promisedIndex;
 
   /**
    * @param erase erases the log of the member, once that is stopped; waits
@@ -115,6 +119,22 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public long votersCeiling() {
     return member.votersCeiling();
+  }
+
+  @Override
+  public @Nullable Promised promise(long stamp) {
+    Proposals proposals = member.proposals();
+    if (changing || (proposals != null && proposals.hasWaiting()) || !member.promise(stamp)) {
+      return null;
+    }
+    Log log = member.raft().log();
+    promisedIndex = proposals == null ? promisedIndex : log.lastIndex();
+    return new Promised(member.self(), log.term());
+  }
+
+  @Override
+  public void prepareToPromise() {
+    member.promise(0);
   }
 
   @Override
@@ -233,6 +253,8 @@ public final class RaftLog implements ReplicatedLog {
             // first.
             member.unquiesce();
             await(proposals, member::hasAppendedSinceQuiescing);
+            // Nor of the promises, which the next entry closes.
+            await(proposals, () -> member.raft().log().lastIndex() > promisedIndex);
             await(proposals, proposals.leader()::mayChangeVoters);
             change.accept(proposals);
           } finally {

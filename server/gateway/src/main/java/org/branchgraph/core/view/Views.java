@@ -46,6 +46,7 @@ public final class Views {
   private final QuotaCheck quotas;
   private final Clock clock;
   private final Barriers barriers;
+  private final ForkRounds forkRounds;
   private final Liveness liveness;
   private final MirrorChecks mirrors;
   private final MarkReader witnesses;
@@ -64,6 +65,7 @@ public final class Views {
     quotas = new QuotaCheck(catalog);
     this.clock = clock;
     barriers = new Barriers(router, catalog, clock);
+    forkRounds = new ForkRounds(router, clock);
   }
 
   /** The live branch that has this id now. */
@@ -187,7 +189,9 @@ public final class Views {
       return latest(branch, deadline);
     }
     clock.requireAgreed();
-    return View.of(catalog.view(), branch, barriers.pass(branch, true, deadline));
+    long shared = forkRounds.close(branch, deadline);
+    long stamp = shared != 0 ? shared : barriers.pass(branch, true, deadline);
+    return View.of(catalog.view(), branch, stamp);
   }
 
   /**

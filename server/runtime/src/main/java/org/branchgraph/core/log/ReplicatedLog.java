@@ -1,5 +1,6 @@
 package org.branchgraph.core.log;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
@@ -56,6 +57,19 @@ public interface ReplicatedLog {
 
   /** For a new leader: at or above the ceiling of any quiescence that no entry has followed. */
   long votersCeiling();
+
+  /** Who gave a promise, and the latest term that it knew then. */
+  record Promised(Member member, long term) {}
+
+  /**
+   * Raises the {@link #votersCeiling} of any election that this member takes part in, also after a
+   * restart. It needs no sync of its own, since the node keeps one ceiling ahead for all groups.
+   * Null if that lies below the stamp, or the member is joining, or changing the voters.
+   */
+  @Nullable Promised promise(long stamp);
+
+  /** Moves the node's ceiling on, so that a promise can be given a moment later. */
+  void prepareToPromise();
 
   /** As far as this member knows. */
   Voters voters();

@@ -93,6 +93,7 @@ public final class Replicas {
     notices = new Notices(rpc, router::map);
     serve();
     Bundles.serve(rpc);
+    new StampPromises(rpc, clock, this).serve();
     rpc.lane().every(PrepareRecovery.PERIOD_MILLIS, () -> recovery.inspect(all()));
   }
 

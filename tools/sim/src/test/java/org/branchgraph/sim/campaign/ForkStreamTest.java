@@ -46,6 +46,11 @@ class ForkStreamTest {
     Seeds.run(8, world -> new Stream(world).play(Nemesis.someFaults(world)));
   }
 
+  @Test
+  void forksOfManyShardsAreExactUnderAnyFaults() {
+    Seeds.run(4, world -> new Stream(world, List.of(18)).play(Nemesis.someFaults(world)));
+  }
+
   private record Sight(long stamp, String id, long value) {}
 
   private static final class Stream {
@@ -62,9 +67,13 @@ class ForkStreamTest {
     private boolean stopped;
 
     Stream(World world) {
+      this(world, List.of(1, 3));
+    }
+
+    Stream(World world, List<Integer> shards) {
       this.world = world;
       SimSpec spec = SimSpec.of(world.pick(List.of(3, 5)));
-      cluster = SimCluster.start(world, spec.withShards(world.pick(List.of(1, 3)), 1));
+      cluster = SimCluster.start(world, spec.withShards(world.pick(shards), 1));
       main = cluster.client().branch("main");
       lastStamp = main.write(tx -> IDS.forEach(id -> tx.create(id, "Gauge", Map.of())));
       IDS.forEach(id -> acknowledged.put(id, new TreeMap<>(Map.of(lastStamp, 0L))));

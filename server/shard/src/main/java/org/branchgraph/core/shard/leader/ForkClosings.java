@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * under its ceiling, and tells its followers, which needs no disk. Beyond a burst, the forks of a
  * period share one closing, from however many gateways.
  */
-final class ForkClosings {
+public final class ForkClosings {
   private static final long PERIOD_MILLIS = 50;
   private static final long PERIOD_NANOS = PERIOD_MILLIS * 1_000_000;
   private static final long BURST_NANOS = 10 * PERIOD_NANOS;
@@ -56,6 +56,15 @@ final class ForkClosings {
     } else {
       leader.proposer.close(stamp).await();
     }
+  }
+
+  /**
+   * Gets ready for {@link Proposer#promise}. Returns a stamp at or above all that this leader has
+   * acknowledged, and all forks so far.
+   */
+  public long expectPromise() {
+    leader.proposer.keepPromising();
+    return Math.max(state.progress().getClosed(), leader.proposer.forkPoint());
   }
 
   /** All of a node's shards take theirs at the same moment, and so share a sync. */

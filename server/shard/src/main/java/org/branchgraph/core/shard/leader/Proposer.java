@@ -59,6 +59,9 @@ public final class Proposer {
   /** The longest that a decision waits for an entry to ride with. The log wakes then anyway. */
   private static final long RIDE_MILLIS = 250;
 
+  /** Longer than the gaps in a stream of forks. */
+  private static final long PROMISING_NANOS = 4_000_000_000L;
+
   private static final int WAITING_COMMANDS_MAX = 20_000;
   private static final int WAITING_BYTES_MAX = 64 << 20;
 
@@ -93,6 +96,11 @@ public final class Proposer {
   private boolean ended;
   private boolean quiesced;
   private boolean lastMayQuiesce;
+
+  /** Whether the last entry applied has a successor start above its voters' ceilings. */
+  private boolean heedsVoters;
+
+  private long promisingUntilNanos;
   private boolean keepingAlive;
 
   /** The last so many entries served only to move the stamps on. */
@@ -143,6 +151,7 @@ public final class Proposer {
     ceiling = inherited;
     era = start.getEra();
     forkPoint = start.getClosed();
+    promisingUntilNanos = lane.nanos();
     clock = Math.max(start.getClosed(), ceiling);
     lastEntryNanos = lane.nanos() - IDLE_ENTRY_MILLIS * 1_000_000;
     keepAlive();
@@ -292,6 +301,33 @@ public final class Proposer {
     return true;
   }
 
+  long forkPoint() {
+    return forkPoint;
+  }
+
+  /** For a while, entries have a successor heed what its voters have promised. */
+  void keepPromising() {
+    boolean wasPromising = lane.nanos() - promisingUntilNanos < 0;
+    promisingUntilNanos = lane.nanos() + PROMISING_NANOS;
+    if (!wasPromising && !heedsVoters) {
+      nextEntry();
+    }
+  }
+
+  /**
+   * Stamps nothing more at or below the stamp. Says whether the same holds for a successor, once
+   * all voters have {@linkplain ReplicatedLog#promise promised} it.
+   */
+  public boolean promise(long stamp) {
+    advance(stamp);
+    forkPoint = Math.max(forkPoint, stamp);
+    return heedsVoters
+        && !ended
+        && yields == 0
+        && era == wall.era()
+        && inFlight.stream().allMatch(each -> each.entry().getMayRest());
+  }
+
   /** Has the followers apply the next entry as soon as they can. */
   void spreadNext() {
     spreads = true;
@@ -316,6 +352,7 @@ public final class Proposer {
 
   public void oldestApplied() {
     Proposal oldest = inFlight.remove();
+    heedsVoters = oldest.entry().getMayRest();
     ceilingWithdrawn =
         ceilingWithdrawn
             && (oldest.withdrawsCeiling()
@@ -487,13 +524,14 @@ public final class Proposer {
     long now = wall.now();
     ceiling = Math.max(ceiling, Math.max(now, closed) + nextCeilingLead());
     ceilingWithdrawn |= yields > 0;
+    lastMayQuiesce = open.getMayRest();
+    open.setMayRest(lastMayQuiesce || (yields == 0 && lane.nanos() - promisingUntilNanos < 0));
     Entry entry =
         open.setClosed(closed)
             .setCeiling(yields > 0 ? closed : ceiling)
             .setAhead(Math.max(0, closed - now))
             .build();
     lastEntryNanos = lane.nanos();
-    lastMayQuiesce = entry.getMayRest();
     inFlight.add(new Proposal(entry, openApplied));
     open = Entry.newBuilder();
     openApplied = new Promise<>();

@@ -65,6 +65,7 @@ public final class ShardLeader {
 
   public final Proposer proposer;
   public final LockManager lockManager;
+  public final ForkClosings forkClosings;
 
   private final Replica replica;
   private final Lane lane;
@@ -84,7 +85,6 @@ public final class ShardLeader {
   private final StageCommands stageCommands;
   private final SumLine sumLine;
   private final OutcomeLookups fates;
-  private final ForkClosings forkClosings;
   private @Nullable Promise<Done> splitEnded;
 
   public ShardLeader(

@@ -1,5 +1,7 @@
 package org.branchgraph.core.shard.route;
 
+import org.branchgraph.core.shard.ReplicaStatus;
+import org.branchgraph.core.catalog.Shard;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Calls many shards with one message to each node. The node hands each call to its shard's lane,
- * and answers when all have ended. Each still succeeds or fails by itself. No method here waits.
+ * and answers when all have ended. Each still succeeds or fails by itself.
  */
 public final class Bundles {
   /** Fewer calls go by themselves, since a bundle costs them a hop between lanes. */
@@ -79,6 +81,18 @@ public final class Bundles {
     IntFunction<Promise<R>> alone =
         shard -> router.lane().spawn(() -> router.leaderCall(shard, method, request, deadline));
     return callLeaders(shards, method, request, deadline, alone);
+  }
+
+  /** Waits for {@link #callLeaders}, and throws if a shard has split off part of the layer. */
+  public <Q extends MessageLite> List<ReplicaStatus> statusesOf(
+      int layer, List<Shard> shards, Method<Q, ReplicaStatus> method, Q request, Deadline deadline) {
+    List<Promise<ReplicaStatus>> replies =
+        callLeaders(shards.stream().map(Shard::getId).toList(), method, request, deadline);
+    List<ReplicaStatus> statuses = new ArrayList<>(shards.size());
+    for (Shard shard : shards) {
+      statuses.add(router.requireUnsplit(layer, shard, replies.get(statuses.size()).await()));
+    }
+    return statuses;
   }
 
   /** The function calls a shard that is in no bundle, or whose call there is worth repeating. */

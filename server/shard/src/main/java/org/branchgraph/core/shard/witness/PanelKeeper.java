@@ -168,20 +168,10 @@ public final class PanelKeeper {
 
   /** Returns a stamp above all that the shards had logged before. */
   private long log(AdminCommand command, int layer, CatalogView map, Deadline deadline) {
-    List<Shard> shards = map.shardsOf(layer);
-    List<Promise<ReplicaStatus>> replies =
-        new Bundles(router)
-            .callLeaders(
-                shards.stream().map(Shard::getId).toList(),
-                ShardCalls.ADMIN_COMMAND,
-                command,
-                deadline);
-    long highest = 0;
-    for (int i = 0; i < shards.size(); i++) {
-      ReplicaStatus status = router.requireUnsplit(layer, shards.get(i), replies.get(i).await());
-      highest = Math.max(highest, status.getClock());
-    }
-    return highest;
+    return new Bundles(router)
+        .statusesOf(layer, map.shardsOf(layer), ShardCalls.ADMIN_COMMAND, command, deadline).stream()
+        .mapToLong(ReplicaStatus::getClock)
+        .reduce(0, Math::max);
   }
 
   private void choose(Deadline deadline) {
