@@ -1,6 +1,5 @@
 package org.branchgraph.raft;
 
-import org.branchgraph.raft.consensus.Log;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.annotations.VisibleForTesting;
@@ -18,6 +17,7 @@ import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.raft.consensus.Log;
 import org.branchgraph.raft.consensus.Raft;
 import org.branchgraph.raft.consensus.RaftLeader;
 import org.jspecify.annotations.Nullable;

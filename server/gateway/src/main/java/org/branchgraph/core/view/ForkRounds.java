@@ -1,6 +1,5 @@
 package org.branchgraph.core.view;
 
-import org.branchgraph.core.runtime.Failure;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;

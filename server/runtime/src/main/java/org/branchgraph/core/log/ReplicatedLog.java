@@ -1,9 +1,9 @@
 package org.branchgraph.core.log;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
+import org.jspecify.annotations.Nullable;
 
 /** One member's handle on its group's log. Use it on the member's lane. */
 public interface ReplicatedLog {

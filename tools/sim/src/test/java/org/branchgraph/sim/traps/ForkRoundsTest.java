@@ -1,10 +1,5 @@
 package org.branchgraph.sim.traps;
 
-import org.branchgraph.core.shard.ShardCalls;
-import org.branchgraph.core.shard.StatusRequest;
-import org.branchgraph.core.shard.route.Router;
-import org.branchgraph.core.runtime.Lane;
-import org.branchgraph.sim.world.SimNetwork.Tap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.client.ClientError.codeOf;
 import static org.branchgraph.sim.traps.WideMain.IDS;
@@ -16,15 +11,20 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.StampPromises;
+import org.branchgraph.core.shard.StatusRequest;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.sim.Nemesis;
 import org.branchgraph.sim.Nemesis.Fault;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.world.Frames;
+import org.branchgraph.sim.world.SimNetwork.Tap;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
 
@@ -105,7 +105,8 @@ class ForkRoundsTest {
     play(
         scene -> {
           long stamp = scene.forkAhead(20_000);
-          assertThat(scene.highestLoggedClosing(scene.wide.shardOf(WATCHED))).isGreaterThanOrEqualTo(stamp);
+          assertThat(scene.highestLoggedClosing(scene.wide.shardOf(WATCHED)))
+              .isGreaterThanOrEqualTo(stamp);
         });
   }
 

@@ -1,7 +1,5 @@
 package org.branchgraph.core.shard.route;
 
-import org.branchgraph.core.shard.ReplicaStatus;
-import org.branchgraph.core.catalog.Shard;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
@@ -10,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.net.Rpc;
@@ -18,6 +17,7 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.BundleReply;
 import org.branchgraph.core.shard.BundleRequest;
+import org.branchgraph.core.shard.ReplicaStatus;
 import org.branchgraph.core.shard.ShardCalls;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +85,11 @@ public final class Bundles {
 
   /** Waits for {@link #callLeaders}, and throws if a shard has split off part of the layer. */
   public <Q extends MessageLite> List<ReplicaStatus> statusesOf(
-      int layer, List<Shard> shards, Method<Q, ReplicaStatus> method, Q request, Deadline deadline) {
+      int layer,
+      List<Shard> shards,
+      Method<Q, ReplicaStatus> method,
+      Q request,
+      Deadline deadline) {
     List<Promise<ReplicaStatus>> replies =
         callLeaders(shards.stream().map(Shard::getId).toList(), method, request, deadline);
     List<ReplicaStatus> statuses = new ArrayList<>(shards.size());

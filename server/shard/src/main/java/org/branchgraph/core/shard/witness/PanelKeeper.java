@@ -169,9 +169,10 @@ public final class PanelKeeper {
   /** Returns a stamp above all that the shards had logged before. */
   private long log(AdminCommand command, int layer, CatalogView map, Deadline deadline) {
     return new Bundles(router)
-        .statusesOf(layer, map.shardsOf(layer), ShardCalls.ADMIN_COMMAND, command, deadline).stream()
-        .mapToLong(ReplicaStatus::getClock)
-        .reduce(0, Math::max);
+            .statusesOf(layer, map.shardsOf(layer), ShardCalls.ADMIN_COMMAND, command, deadline)
+            .stream()
+            .mapToLong(ReplicaStatus::getClock)
+            .reduce(0, Math::max);
   }
 
   private void choose(Deadline deadline) {
