@@ -35,6 +35,9 @@ public final class StagedCommit implements AutoCloseable {
   /** With it, a buffer has at most 4,096 records, since commits wait while a shard applies them. */
   private static final int BYTES_PER_RECORD = 256;
 
+  /** On all replicas together. */
+  private static final long NANOS_PER_RECORD = 6000;
+
   private static final long CALL_MILLIS = 15_000;
   private static final long RENEWAL_MILLIS = 5000;
 
@@ -151,7 +154,12 @@ public final class StagedCommit implements AutoCloseable {
     buffer = Staging.newBuilder();
     bytes = 0;
     awaitSent();
-    sending = router.lane().start(() -> tell(map -> split(map, full)));
+    sending = router.lane().start(() -> sendInTurn(full));
+  }
+
+  private void sendInTurn(Staging full) {
+    router.rpc().pacer().rest(router.lane(), NANOS_PER_RECORD * full.getWritesCount());
+    tell(map -> split(map, full));
   }
 
   private Map<Shard, Staging.Builder> split(CatalogView map, Staging whole) {

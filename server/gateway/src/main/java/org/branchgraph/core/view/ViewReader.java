@@ -1,5 +1,6 @@
 package org.branchgraph.core.view;
 
+import org.branchgraph.core.runtime.Pacer;
 import static org.branchgraph.core.shard.route.Router.Patience.HEDGED;
 import static org.branchgraph.core.shard.route.Router.Patience.PATIENT;
 import static org.branchgraph.core.shard.route.Router.Patience.POOLED;
@@ -40,6 +41,7 @@ public final class ViewReader {
   private static final int IMAGE_ROOM_MAX = 1 << 20;
 
   private final Lane lane;
+  private final Pacer pacer;
   private final LayerReader layers;
   private final InheritedCache cache;
   private final SpareReader spare;
@@ -50,9 +52,15 @@ public final class ViewReader {
       Rpc rpc, Router router, InheritedCache cache, HeapBudget heap, MirrorChecks mirrors) {
     this.cache = cache;
     lane = router.lane();
+    pacer = rpc.pacer();
     layers = new LayerReader(router, heap, mirrors);
     points = new PointReader(rpc, router);
     spare = new SpareReader(router.lane(), layers, heap);
+  }
+
+  /** For the jobs that read through it. */
+  public Pacer pacer() {
+    return pacer;
   }
 
   public Lane lane() {

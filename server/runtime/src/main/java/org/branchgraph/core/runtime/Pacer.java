@@ -33,7 +33,15 @@ public final class Pacer {
   private static final long MEMORY_NANOS = 1000 * MILLISECOND;
 
   /** A piece that was too long must not make the calls behind it time out. */
-  private static final long REST_NANOS_MAX = 150 * MILLISECOND;
+  private static final long TURN_NANOS_MAX = 150 * MILLISECOND;
+
+  private static final long REST_NANOS_MAX = 500 * MILLISECOND;
+
+  /** A job of small steps waits for no more than so many steps of their size from other jobs. */
+  private static final int JOBS_AHEAD_MAX = 8;
+
+  /** A call that takes so much longer than its work has met a queue that clients stand in too. */
+  private static final long SLOW_CALL_NANOS = 50 * MILLISECOND;
 
   /** A thread's job works for so long between rests. A lane that shares its core waits as long. */
   private static final long SLICE_NANOS = 2 * MILLISECOND;
@@ -99,16 +107,21 @@ public final class Pacer {
    * of the lane.
    */
   public <T> T run(Lane lane, Supplier<T> work) {
+    return run(lane, 0, work);
+  }
+
+  /** As the other, for a job that is so late that it takes at least this many cores, up to one. */
+  public <T> T run(Lane lane, double coresMin, Supplier<T> work) {
     if (!hasClients()) {
-      return lane.offload(() -> measure(work, rest -> {})).await();
+      return lane.offload(() -> measure(work, coresMin, rest -> {})).await();
     }
     enter(lane).await();
     long[] restNanos = {0};
     try {
-      return lane.offload(() -> measure(work, rest -> restNanos[0] = rest)).await();
+      return lane.offload(() -> measure(work, coresMin, rest -> restNanos[0] = rest)).await();
     } finally {
       // The result need not wait for the rest, but the next piece does.
-      lane.schedule(restNanos[0] / MILLISECOND, this::leave);
+      lane.schedule(Math.min(restNanos[0], TURN_NANOS_MAX) / MILLISECOND, this::leave);
     }
   }
 
@@ -117,9 +130,25 @@ public final class Pacer {
    * commits, and waits until that is paid for.
    */
   public void rest(Lane lane, long workNanos) {
-    long millis = charge(workNanos, workNanos) / MILLISECOND;
+    long millis = charge(0, workNanos, 0) / MILLISECOND;
     if (millis > 0) {
       lane.sleep(millis);
+    }
+  }
+
+  /**
+   * As {@link #rest}, before a call that sets other nodes to so much work. Their strain shows here
+   * in how long they take.
+   */
+  public <T> T spend(Lane lane, long workNanos, Supplier<T> call) {
+    rest(lane, workNanos);
+    long began = clock.nanos();
+    try {
+      return call.get();
+    } finally {
+      if (clock.nanos() - began > SLOW_CALL_NANOS + workNanos) {
+        noteStrain();
+      }
     }
   }
 
@@ -138,7 +167,7 @@ public final class Pacer {
       public void run() {
         long elapsed = clock.nanos() - began;
         if (elapsed >= SLICE_NANOS) {
-          long rest = charge(elapsed, threadNanos.getAsLong() - computed);
+          long rest = charge(elapsed, threadNanos.getAsLong() - computed, 0);
           if (rest > 0) {
             sleep.accept(rest);
           }
@@ -149,28 +178,29 @@ public final class Pacer {
     };
   }
 
-  private <T> T measure(Supplier<T> work, LongConsumer rest) {
+  private <T> T measure(Supplier<T> work, double coresMin, LongConsumer rest) {
     long began = clock.nanos();
     long computed = threadNanos.getAsLong();
     try {
       return work.get();
     } finally {
-      rest.accept(charge(clock.nanos() - began, threadNanos.getAsLong() - computed));
+      rest.accept(charge(clock.nanos() - began, threadNanos.getAsLong() - computed, coresMin));
     }
   }
 
   /** Returns how long to rest after work that has just ended. */
-  private synchronized long charge(long elapsedNanos, long computedNanos) {
+  private synchronized long charge(long elapsedNanos, long computedNanos, double coresMin) {
     workedNanos += computedNanos;
     if (!hasClients()) {
       return 0;
     }
-    strain.noteWork(elapsedNanos, computedNanos);
+    strain.noteWork(elapsedNanos, Math.min(elapsedNanos, computedNanos));
     long now = clock.nanos();
-    long owed = Math.max(paidUntilNanos - now, -elapsedNanos) + (long) (computedNanos / adjust());
+    long price = (long) (computedNanos / Math.max(adjust(), coresMin));
+    long owed = Math.max(paidUntilNanos - now, -elapsedNanos) + price;
     paidUntilNanos = now + Math.min(owed, REST_NANOS_MAX);
     heldBack |= owed > 0;
-    return Math.clamp(owed, 0, REST_NANOS_MAX);
+    return Math.clamp(owed, 0, Math.min(REST_NANOS_MAX, JOBS_AHEAD_MAX * price));
   }
 
   /** Measures only while there is work to pace, so an idle node is never woken for it. */

@@ -1,5 +1,6 @@
 package org.branchgraph.core.shard;
 
+import org.branchgraph.core.runtime.Pacer;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
@@ -66,6 +67,7 @@ public final class Replica implements StateMachine {
   private static final long SHORT_SEARCH_MAX = 30 * Stamps.SECOND;
 
   private final Lane lane;
+  private final Pacer pacer;
   private final Store store;
   private final Locks locks = new Locks();
   private final ShardState state;
@@ -107,6 +109,7 @@ public final class Replica implements StateMachine {
   Replica(
       int id,
       Lane lane,
+      Pacer pacer,
       Store store,
       Clock clock,
       Replicas.Listener listener,
@@ -120,6 +123,7 @@ public final class Replica implements StateMachine {
       Notices notices) {
     this.id = id;
     this.lane = lane;
+    this.pacer = pacer;
     this.store = store;
     this.clock = clock;
     this.listener = listener;
@@ -192,6 +196,10 @@ public final class Replica implements StateMachine {
 
   public int id() {
     return id;
+  }
+
+  public Pacer pacer() {
+    return pacer;
   }
 
   public Lane lane() {
@@ -334,6 +342,11 @@ public final class Replica implements StateMachine {
    */
   public ChangedPositions changes(long after, long until, int positionsMax) {
     return lane.offload(() -> journal.changes(after, until, positionsMax)).await();
+  }
+
+  /** As {@link #changes}, in the background. */
+  public ChangedPositions changesInTurn(long after, long until, int positionsMax) {
+    return pacer.run(lane, () -> journal.changes(after, until, positionsMax));
   }
 
   /** The decisions of the commits from that stamp on that have this id. Waits. */

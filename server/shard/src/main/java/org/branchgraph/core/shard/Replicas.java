@@ -205,6 +205,7 @@ public final class Replicas {
         new Replica(
             shard,
             rpc.lane(),
+            rpc.pacer(),
             store,
             clock,
             listener,

@@ -48,14 +48,12 @@ public final class Fences {
    *
    * @param stamp the fence that it set
    * @param answered those that are best given work come first
-   * @param commitsPerSecond how many they apply, on average
    * @param unheardSince nodes that did not answer have no transaction below this stamp
    */
   public record Poll(
       long stamp,
       FenceReport report,
       List<String> answered,
-      long commitsPerSecond,
       long unheardSince) {
     /** No writable transaction of the branch has a snapshot below this, or will have. */
     public long fenced(int branch) {
@@ -157,7 +155,7 @@ public final class Fences {
     heardNanos.keySet().retainAll(asked.keySet());
     long mean = (long) commitRates.values().stream().mapToLong(Long::longValue).average().orElse(0);
     return new Poll(
-        request.getStamp(), combine(reports), quietFirst(commitRates, mean), mean, unheardSince);
+        request.getStamp(), combine(reports), quietFirst(commitRates, mean), unheardSince);
   }
 
   /**

@@ -38,11 +38,7 @@ final class Lineage {
       while (branch != null && !branches.containsKey(branch.getId())) {
         // A fork of a time before its parent began inherits nothing from that parent.
         Layer origin = Snapshots.origin(catalog, branch);
-        Branch placed =
-            branch.toBuilder()
-                .setParent(origin == null ? 0 : origin.id())
-                .setDeletedAt(counts.test(branch.getId()) ? branch.getDeletedAt() : 1)
-                .build();
+        Branch placed = place(branch, origin == null ? 0 : origin.id(), counts.test(branch.getId()));
         branches.put(placed.getId(), placed);
         forks.computeIfAbsent(placed.getParent(), unused -> new ArrayList<>()).add(placed);
         branch = catalog.branch(placed.getParent());
@@ -58,6 +54,16 @@ final class Lineage {
         oldUpTo.put(layer, ages.before(plan.getOld(), longerBy));
       }
     }
+  }
+
+  /** Every node does this for every branch in every mark, and nearly all stay as they are. */
+  private static Branch place(Branch branch, int parent, boolean counts) {
+    return counts && parent == branch.getParent()
+        ? branch
+        : branch.toBuilder()
+            .setParent(parent)
+            .setDeletedAt(counts ? branch.getDeletedAt() : 1)
+            .build();
   }
 
   /** The layer's versions above this stamp are young. */

@@ -56,6 +56,7 @@ final class MarkShare {
   private final Rpc rpc;
   private final Router router;
   private final Lane lane;
+  private final Lateness lateness;
   private final int index;
   private final int firstRevision;
   private final boolean shared;
@@ -81,6 +82,7 @@ final class MarkShare {
     memory = heap.open();
     index = plan.getWorkersList().indexOf(rpc.self());
     firstRevision = plan.getRevision();
+    lateness = firstRevision == 0 ? Lateness.fromNow(lane) : Lateness.utmost(lane);
     int workers = plan.getWorkersCount();
     shared = workers > 1;
     parts =
@@ -187,7 +189,7 @@ final class MarkShare {
         () -> {
           requireRunning();
           Parts mine = parts.await();
-          return slow ? rpc.pacer().run(lane, () -> work.apply(mine)) : work.apply(mine);
+          return slow ? rpc.pacer().run(lane, lateness.coresMin(), () -> work.apply(mine)) : work.apply(mine);
         });
   }
 
@@ -242,7 +244,7 @@ final class MarkShare {
 
   private List<IntList> index(Homes homes) {
     List<Integer> all = IntStream.range(0, Homes.PARTS).boxed().toList();
-    return Parallel.map(lane, all, THREADS, part -> rpc.pacer().run(lane, () -> homes.index(part)));
+    return Parallel.map(lane, all, THREADS, part -> rpc.pacer().run(lane, lateness.coresMin(), () -> homes.index(part)));
   }
 
   private void findShortcuts() {

@@ -36,6 +36,7 @@ public final class ScanService {
   private final Map<Integer, ScanCache> caches = new HashMap<>();
   private @Nullable Promise<Lineage> lineage;
   private long lineageFor;
+  private Lateness lateness;
   private int scans;
   private Deadline idle;
 
@@ -46,6 +47,7 @@ public final class ScanService {
     this.store = store;
     this.memory = memory;
     idle = rpc.lane().deadline(0);
+    lateness = Lateness.fromNow(rpc.lane());
   }
 
   public void start() {
@@ -81,6 +83,7 @@ public final class ScanService {
         rpc.pacer()
             .run(
                 rpc.lane(),
+                lateness.coresMin(),
                 () -> {
                   try (scan) {
                     return scan.page();
@@ -98,6 +101,7 @@ public final class ScanService {
     if (lineage == null || plan.getId() != lineageFor) {
       lineage = rpc.lane().offload(() -> Lineage.of(catalogView, plan));
       lineageFor = plan.getId();
+      lateness = Lateness.fromNow(rpc.lane());
     }
     return lineage.await();
   }

@@ -1,5 +1,6 @@
 package org.branchgraph.core.collector.prune;
 
+import org.branchgraph.core.runtime.Done;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -44,8 +45,8 @@ public final class Burials {
   private static final int PER_UPDATE = 128;
   private static final int AT_ONCE = 16;
 
-  /** Every read of a store looks at the ranges that were cleared in the last moments. */
-  private static final long REST_MILLIS = 400;
+  /** Mostly the reads': each looks at the ranges that its store has cleared in the last moments. */
+  private static final long NANOS_PER_LAYER = 600_000;
 
   private static final long CALL_MILLIS = 10_000;
 
@@ -141,15 +142,14 @@ public final class Burials {
       LayerState.Life life,
       BiConsumer<Catalog.Update, List<Integer>> record) {
     for (List<Integer> some : Lists.partition(layers, PER_UPDATE)) {
-      Parallel.forEach(router.lane(), some, AT_ONCE, layer -> tellShards(layer, life));
+      for (List<Integer> few : Lists.partition(some, AT_ONCE)) {
+        router.rpc().pacer().spend(router.lane(), NANOS_PER_LAYER * few.size(), () -> tellShards(few, life));
+      }
       catalog.change(
           router.lane().deadline(CALL_MILLIS),
           update ->
               record.accept(
                   update, some.stream().filter(layer -> isBuried(update, layer)).toList()));
-      if (some.size() == PER_UPDATE) {
-        router.lane().sleep(REST_MILLIS);
-      }
     }
   }
 
@@ -157,6 +157,11 @@ public final class Burials {
   private static boolean isBuried(CatalogView catalog, int layer) {
     Branch branch = catalog.branch(layer);
     return branch != null && Rebases.mayBeErased(branch, catalog);
+  }
+
+  private Done tellShards(List<Integer> layers, LayerState.Life life) {
+    Parallel.forEach(router.lane(), layers, AT_ONCE, layer -> tellShards(layer, life));
+    return Done.DONE;
   }
 
   private void tellShards(int layer, LayerState.Life life) {

@@ -18,13 +18,9 @@ import org.branchgraph.core.view.ViewReader;
 /** Has the shards that one lane leads follow the catalog's horizon, one shard at a time. */
 public final class Pruner {
   private static final long CHECK_MILLIS = 1000;
-  private static final int REST_PER_WORK = 3;
 
   /** A round walks every record of a busy entity, however few of them have changed. */
-  private static final long REST_MILLIS_MIN = 10_000;
-
-  /** Bounded, so that pruning keeps up with any load that it can keep up with at all. */
-  private static final long REST_MILLIS_MAX = 30_000;
+  private static final long REST_MILLIS = 10_000;
 
   private static final int REST_PER_FULL_SCAN = 20;
 
@@ -54,15 +50,18 @@ public final class Pruner {
 
   private void pruneAll() {
     CatalogView catalogView = catalog.view();
-    List<Replica> due = replicas.all().stream().filter(each -> isDue(each, catalogView)).toList();
+    List<Replica> behind = replicas.all().stream().filter(each -> isBehind(each, catalogView)).toList();
+    List<Replica> due =
+        behind.isEmpty() || store.room().isLow()
+            ? behind
+            : behind.stream().filter(each -> backlog(each).isDue(each.commitsApplied())).toList();
     List<Integer> led = replicas.all().stream().filter(Replica::isLeader).map(Replica::id).toList();
     held.keySet().retainAll(led);
     backlogs.keySet().retainAll(led);
     if (due.isEmpty()) {
       return;
     }
-    long began = lane.nanos();
-    Holds holds = lane.offload(() -> new Holds(catalogView)).await();
+    Holds holds = rpc.pacer().run(lane, () -> new Holds(catalogView));
     boolean mayScan = fullScanRest.passed();
     long scanMillis = 0;
     for (Replica replica : due) {
@@ -86,11 +85,10 @@ public final class Pruner {
     if (scanMillis > 0) {
       fullScanRest = lane.deadline(REST_PER_FULL_SCAN * scanMillis);
     }
-    long least = Math.min(REST_MILLIS_MIN, catalogView.retention() / Stamps.MILLISECOND);
-    lane.sleep(Math.clamp(REST_PER_WORK * millisSince(began), least, REST_MILLIS_MAX));
+    lane.sleep(Math.min(REST_MILLIS, catalogView.retention() / Stamps.MILLISECOND));
   }
 
-  private boolean isDue(Replica replica, CatalogView catalog) {
+  private boolean isBehind(Replica replica, CatalogView catalog) {
     Horizon horizon = replica.horizon();
     long reached =
         replica.shard().getBornAt() > catalog.horizon() ? horizon.getReads() : horizon.getPruned();
@@ -100,9 +98,17 @@ public final class Pruner {
 
   private boolean isWorthARound(Replica replica) {
     long bytes = Reclaimer.bytesOf(replica, lane, store);
-    PruneDeferral backlog =
-        backlogs.computeIfAbsent(replica.id(), unused -> new PruneDeferral(lane));
-    return backlog.isWorthARound(replica.commitsApplied(), bytes) || store.room().isLow();
+    return backlog(replica).isWorthARound(replica.commitsApplied(), bytes, shardCount())
+        || store.room().isLow();
+  }
+
+  private PruneDeferral backlog(Replica replica) {
+    return backlogs.computeIfAbsent(
+        replica.id(), unused -> new PruneDeferral(lane, replica.commitsApplied(), shardCount()));
+  }
+
+  private int shardCount() {
+    return catalog.view().shards().size();
   }
 
   private long millisSince(long nanos) {

@@ -54,6 +54,8 @@ final class ShardPruning {
   /** Few, since every replica applies them on the lane that serves its commits. */
   private static final int REMOVALS_PER_ENTRY = 250;
 
+  private static final long NANOS_PER_REMOVAL = 3000;
+
   private static final int LAYERS_AT_ONCE = 16;
 
   private static final long CALL_MILLIS = 10_000;
@@ -138,7 +140,7 @@ final class ShardPruning {
     long seeksPerScan =
         rpc.lane().offload(() -> store.approximateBytes(all)).await() / BYTES_SCANNED_PER_SEEK;
     for (long after = since; after < horizon; ) {
-      ChangedPositions changes = replica.changes(after, horizon, POSITIONS_PER_WINDOW);
+      ChangedPositions changes = replica.changesInTurn(after, horizon, POSITIONS_PER_WINDOW);
       double windows = (double) (horizon - after) / (changes.until() - after);
       if (windows * changes.positions().length > Math.max(SEEKS_MIN, seeksPerScan)) {
         pruneAll();
@@ -220,14 +222,19 @@ final class ShardPruning {
     int removals = 0;
     for (Rewrite rewrite : rewrites) {
       if (removals + rewrite.getRemovalsCount() > REMOVALS_PER_ENTRY) {
-        Promise.awaitAll(entry);
+        awaitAndRest(entry, removals);
         entry.clear();
         removals = 0;
       }
       entry.add(send(AdminCommand.newBuilder().setRewrite(rewrite)));
       removals += rewrite.getRemovalsCount();
     }
+    awaitAndRest(entry, removals);
+  }
+
+  private void awaitAndRest(List<Promise<ReplicaStatus>> entry, int removals) {
     Promise.awaitAll(entry);
+    rpc.pacer().rest(rpc.lane(), NANOS_PER_REMOVAL * removals);
   }
 
   /** All but the last are full. */

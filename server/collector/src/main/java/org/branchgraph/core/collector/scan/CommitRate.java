@@ -6,14 +6,13 @@ import java.util.function.LongSupplier;
 import org.branchgraph.core.runtime.Lane;
 
 /**
- * How many commits a second a node applies, which is what background work gives way to. Any lane
- * may read the rates.
+ * How many commits a second a node applies. Any lane may read the rate.
  */
 public final class CommitRate {
-  private static final long SAMPLE_MILLIS = 500;
+  private static final long SAMPLE_MILLIS = 2000;
 
   /** Halves a past peak in about ten seconds. */
-  private static final double FADING = 0.965;
+  private static final double FADING = 0.87;
 
   private final List<Meter> meters = new ArrayList<>();
 
@@ -24,22 +23,17 @@ public final class CommitRate {
     lane.every(SAMPLE_MILLIS, () -> meter.sample(commitsApplied.getAsLong()));
   }
 
-  public long perSecond() {
-    return meters.stream().mapToLong(meter -> meter.perSecond).sum();
-  }
-
-  /** As {@link #perSecond}, but slow to fall: for work that cannot stop when a lull ends. */
+  /** Slow to fall, for work that cannot stop when a lull ends. */
   public long lately() {
     return meters.stream().mapToLong(meter -> meter.lately).sum();
   }
 
   private static final class Meter {
     private long commits;
-    private volatile long perSecond;
     private volatile long lately;
 
     void sample(long count) {
-      perSecond = Math.max(0, count - commits) * 1000 / SAMPLE_MILLIS;
+      long perSecond = Math.max(0, count - commits) * 1000 / SAMPLE_MILLIS;
       lately = Math.max(perSecond, (long) (lately * FADING));
       commits = count;
     }

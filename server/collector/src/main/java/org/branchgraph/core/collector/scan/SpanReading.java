@@ -1,5 +1,6 @@
 package org.branchgraph.core.collector.scan;
 
+import org.branchgraph.core.runtime.Pacer;
 import static java.util.Comparator.comparingLong;
 
 import java.util.ArrayList;
@@ -32,13 +33,23 @@ public final class SpanReading {
   /** A shard's reply has room for the records of about this many small entities. */
   public static final int SPANS_AT_ONCE = 1000;
 
+  /** Spans of one lot may all lie on one lane, whose clients wait while it reads them. */
+  private static final int SPANS_BESIDE_CLIENTS = 400;
+
+  /** What the shards and this node spend together, by the profile of a sweep. */
+  private static final long NANOS_PER_SPAN = 15_000;
+
+  private static final long NANOS_PER_RECORD = 4000;
+
   private static final long CALL_MILLIS = 15_000;
 
   private record Rest(Span span, int index) {}
 
   private final ViewReader reader;
+  private final Pacer pacer;
 
   public SpanReading(ViewReader reader) {
+    pacer = reader.pacer();
     this.reader = reader;
   }
 
@@ -107,8 +118,11 @@ public final class SpanReading {
       all.sort(comparingLong(each -> each.span().hash()));
     }
     List<Rest> open = new ArrayList<>();
+    // A lot pays for the records of the one before, since its own are not known yet.
+    long records = 0;
     for (int next = 0; ; ) {
-      for (; next < all.size() && open.size() < SPANS_AT_ONCE; next++) {
+      int lot = pacer.hasClients() ? SPANS_BESIDE_CLIENTS : SPANS_AT_ONCE;
+      for (; next < all.size() && open.size() < lot; next++) {
         if (next < SPANS_AT_ONCE || goOn.test(all.get(next).index())) {
           open.add(all.get(next));
         }
@@ -119,14 +133,21 @@ public final class SpanReading {
       List<Rest> asked = open;
       open = new ArrayList<>();
       List<Page> pages =
+          pacer.spend(
+              reader.lane(),
+              NANOS_PER_SPAN * asked.size() + NANOS_PER_RECORD * records,
+              () ->
           source.apply(
-              asked.stream().map(Rest::span).toList(), reader.lane().deadline(CALL_MILLIS));
+              asked.stream().map(Rest::span).toList(), reader.lane().deadline(CALL_MILLIS)));
+      records = 0;
       try (Account memory = reader.layers().heap().open()) {
         // Collection must not starve, so clients' work makes room for these.
         memory.add(Pages.weight(pages));
         for (int i = 0; i < asked.size(); i++) {
           int index = asked.get(i).index();
-          Pages.versions(pages.get(i)).forEach(version -> visitor.accept(version, index));
+          List<Version> versions = Pages.versions(pages.get(i));
+          records += versions.size();
+          versions.forEach(version -> visitor.accept(version, index));
           Span rest = Spans.after(asked.get(i).span(), pages.get(i));
           if (rest != null && goOn.test(index)) {
             open.add(new Rest(rest, index));

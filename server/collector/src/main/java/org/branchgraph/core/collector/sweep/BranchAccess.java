@@ -1,5 +1,6 @@
 package org.branchgraph.core.collector.sweep;
 
+import java.util.function.Supplier;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -37,6 +38,9 @@ public record BranchAccess(
     Branch branch) {
   private static final long CALL_MILLIS = 15_000;
   private static final int WRITES_PER_MILLI = 10;
+
+  /** On this node and all replicas together. */
+  private static final long NANOS_PER_WRITE = 20_000;
 
   Lane lane() {
     return rpc.lane();
@@ -83,14 +87,14 @@ public record BranchAccess(
 
   /** Commits the records whatever else has happened, and returns the stamp. */
   long write(List<Version> writes) {
-    return transactions.run(
+    return paced(writes, () -> transactions.run(
         branch.getId(),
         false,
         deadline(writes.size()),
         transaction -> {
           writes.forEach(transaction::write);
           return transaction.commit();
-        });
+        }));
   }
 
   /**
@@ -117,8 +121,12 @@ public record BranchAccess(
 
   /** Fails with {@code CONFLICT} if any of the spans has changed since the snapshot. */
   long commit(View snapshot, List<Span> spans, List<Version> writes) {
-    return transactions.commitIfUnchanged(
-        branch.getId(), snapshot.stamp(), spans, writes, deadline(writes.size()));
+    return paced(writes, () -> transactions.commitIfUnchanged(
+        branch.getId(), snapshot.stamp(), spans, writes, deadline(writes.size())));
+  }
+
+  private long paced(List<Version> writes, Supplier<Long> commit) {
+    return rpc.pacer().spend(lane(), NANOS_PER_WRITE * writes.size(), commit);
   }
 
   StagedCommit stage() {

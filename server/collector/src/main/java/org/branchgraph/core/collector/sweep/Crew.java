@@ -26,53 +26,27 @@ import org.jspecify.annotations.Nullable;
 final class Crew {
   private static final int NODES_MAX = 64;
 
-  /** While the cluster takes commits, so many nodes share the cost of each request under way. */
-  private static final int BUSY_NODES_PER_REQUEST = 8;
-
-  private static final int BUSY_REQUESTS_MIN = 2;
-  private static final long QUIET_COMMITS_PER_SECOND = 20;
-
-  /** Makes the crews of one pass. */
-  static final class Factory {
-    private final Fences fences;
-    private @Nullable Gate whileBusy;
-
-    Factory(Fences fences) {
-      this.fences = fences;
-    }
-
-    Crew of(BranchAccess branch) {
-      Fences.Poll poll = fences.poll();
-      Set<String> holders =
-          branch.shards().stream()
-              .flatMap(shard -> shard.getMembersList().stream().map(Member::getNode))
-              .collect(Collectors.toSet());
-      if (whileBusy == null) {
-        whileBusy =
-            new Gate(Math.max(BUSY_REQUESTS_MIN, poll.answered().size() / BUSY_NODES_PER_REQUEST));
-      }
-      return new Crew(
-          branch,
-          poll.answered().stream().filter(holders::contains).limit(NODES_MAX).toList(),
-          poll.commitsPerSecond() > QUIET_COMMITS_PER_SECOND
-              ? whileBusy
-              : new Gate(Integer.MAX_VALUE));
-    }
-  }
-
   private final BranchAccess branch;
   private final List<String> nodes;
-  private final Gate turns;
 
-  private Crew(BranchAccess branch, List<String> nodes, Gate turns) {
+  private Crew(BranchAccess branch, List<String> nodes) {
     this.branch = branch;
     this.nodes = nodes;
-    this.turns = turns;
+  }
+
+  /** Each of them paces its own part. */
+  static Crew of(BranchAccess branch, Fences fences) {
+    List<String> answering = fences.poll().answered();
+    Set<String> holders =
+        branch.shards().stream()
+            .flatMap(shard -> shard.getMembersList().stream().map(Member::getNode))
+            .collect(Collectors.toSet());
+    return new Crew(branch, answering.stream().filter(holders::contains).limit(NODES_MAX).toList());
   }
 
   /** This node does all the work. */
   static Crew alone(BranchAccess branch) {
-    return new Crew(branch, List.of(), new Gate(Integer.MAX_VALUE));
+    return new Crew(branch, List.of());
   }
 
   boolean isAlone() {
@@ -101,15 +75,14 @@ final class Crew {
     Parallel.forEach(
         branch.lane(),
         requests,
-        perNode * size(),
+        // Beside clients, more would only wait for their node's pacer, and might time out.
+        (branch.rpc().pacer().hasClients() ? 1 : perNode) * size(),
         request ->
             answers.accept(
                 request,
-                turns.pass(
-                    () ->
                         send(method, request, underWay)
                             .or(() -> send(method, request, underWay))
-                            .orElseGet(() -> turnsHere.pass(() -> here.apply(request))))));
+                            .orElseGet(() -> turnsHere.pass(() -> here.apply(request)))));
   }
 
   private <Q extends MessageLite, R extends MessageLite> Optional<R> send(

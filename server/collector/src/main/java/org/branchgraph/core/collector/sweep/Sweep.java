@@ -63,7 +63,7 @@ public final class Sweep {
     final StepTimes times;
     private final long bytes;
     private final Pass.Builder pass;
-    private final Crew.Factory crews;
+    private final Fences fences;
 
     /** Lets one sweep at a time come near the memory's limit. */
     private final Gate largeSweeps = Gate.oneAtATime();
@@ -79,7 +79,7 @@ public final class Sweep {
       this.bytes = bytes;
       this.pass = pass;
       this.times = times;
-      crews = new Crew.Factory(fences);
+      this.fences = fences;
     }
 
     long recordsMax() {
@@ -187,7 +187,7 @@ public final class Sweep {
     while (!seedsLeft.isEmpty() || seeds.hasNext()) {
       Crew crew =
           advice.seedCount() > Math.min(FEW_SEEDS, seedsPerSurvey)
-              ? terms.crews.of(branch)
+              ? Crew.of(branch, terms.fences)
               : Crew.alone(branch);
       List<List<String>> lots = takeSeeds(seeds, crew);
       SweptBranch snapshot = branch.at(branch.latest().stamp());

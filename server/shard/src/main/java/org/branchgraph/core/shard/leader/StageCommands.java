@@ -15,6 +15,9 @@ import org.branchgraph.core.shard.state.Stages;
 final class StageCommands {
   private static final long NO_ROOM_PAUSE_MILLIS = 250;
 
+  /** What applying one piece of a stage takes, on all replicas together. */
+  private static final long NANOS_PER_PIECE = 3_000_000;
+
   private final Replica replica;
   private final Stages stages;
   private final Headroom headroom;
@@ -63,12 +66,17 @@ final class StageCommands {
       leader
           .proposer
           .append(Command.newBuilder().setAdminCommand(piece).build())
-          .onDone(done -> resumeDrain(done.failure() == null));
+          .onDone(done -> replica.lane().start(() -> restAfterPiece(done.failure() == null)));
     } else {
       replica
           .lane()
           .schedule(NO_ROOM_PAUSE_MILLIS, () -> resumeDrain(leader.equals(replica.leader())));
     }
+  }
+
+  private void restAfterPiece(boolean logged) {
+    replica.pacer().rest(replica.lane(), NANOS_PER_PIECE);
+    resumeDrain(logged && leader.equals(replica.leader()));
   }
 
   private void resumeDrain(boolean leading) {
