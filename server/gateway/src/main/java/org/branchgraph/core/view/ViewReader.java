@@ -1,6 +1,5 @@
 package org.branchgraph.core.view;
 
-import org.branchgraph.core.runtime.Pacer;
 import static org.branchgraph.core.shard.route.Router.Patience.HEDGED;
 import static org.branchgraph.core.shard.route.Router.Patience.PATIENT;
 import static org.branchgraph.core.shard.route.Router.Patience.POOLED;
@@ -26,6 +25,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Pacer;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.PointAnswer;
 import org.branchgraph.core.shard.ScanSpec;

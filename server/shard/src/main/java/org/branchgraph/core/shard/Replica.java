@@ -1,6 +1,5 @@
 package org.branchgraph.core.shard;
 
-import org.branchgraph.core.runtime.Pacer;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
@@ -32,6 +31,7 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Pacer;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.cache.AnswerCache;
 import org.branchgraph.core.shard.cache.RecentPast;

@@ -50,11 +50,7 @@ public final class Fences {
    * @param answered those that are best given work come first
    * @param unheardSince nodes that did not answer have no transaction below this stamp
    */
-  public record Poll(
-      long stamp,
-      FenceReport report,
-      List<String> answered,
-      long unheardSince) {
+  public record Poll(long stamp, FenceReport report, List<String> answered, long unheardSince) {
     /** No writable transaction of the branch has a snapshot below this, or will have. */
     public long fenced(int branch) {
       return Math.min(unheardSince, report.getWritersOrDefault(branch, stamp));

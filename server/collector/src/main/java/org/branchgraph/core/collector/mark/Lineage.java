@@ -38,7 +38,8 @@ final class Lineage {
       while (branch != null && !branches.containsKey(branch.getId())) {
         // A fork of a time before its parent began inherits nothing from that parent.
         Layer origin = Snapshots.origin(catalog, branch);
-        Branch placed = place(branch, origin == null ? 0 : origin.id(), counts.test(branch.getId()));
+        Branch placed =
+            place(branch, origin == null ? 0 : origin.id(), counts.test(branch.getId()));
         branches.put(placed.getId(), placed);
         forks.computeIfAbsent(placed.getParent(), unused -> new ArrayList<>()).add(placed);
         branch = catalog.branch(placed.getParent());

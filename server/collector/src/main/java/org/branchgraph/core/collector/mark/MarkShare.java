@@ -189,7 +189,9 @@ final class MarkShare {
         () -> {
           requireRunning();
           Parts mine = parts.await();
-          return slow ? rpc.pacer().run(lane, lateness.coresMin(), () -> work.apply(mine)) : work.apply(mine);
+          return slow
+              ? rpc.pacer().run(lane, lateness.coresMin(), () -> work.apply(mine))
+              : work.apply(mine);
         });
   }
 
@@ -244,7 +246,11 @@ final class MarkShare {
 
   private List<IntList> index(Homes homes) {
     List<Integer> all = IntStream.range(0, Homes.PARTS).boxed().toList();
-    return Parallel.map(lane, all, THREADS, part -> rpc.pacer().run(lane, lateness.coresMin(), () -> homes.index(part)));
+    return Parallel.map(
+        lane,
+        all,
+        THREADS,
+        part -> rpc.pacer().run(lane, lateness.coresMin(), () -> homes.index(part)));
   }
 
   private void findShortcuts() {

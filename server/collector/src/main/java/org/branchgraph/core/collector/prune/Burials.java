@@ -1,6 +1,5 @@
 package org.branchgraph.core.collector.prune;
 
-import org.branchgraph.core.runtime.Done;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -24,6 +23,7 @@ import org.branchgraph.core.catalog.RecordedSweeps;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.collector.fence.Milestone;
 import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.LayerState;
@@ -143,7 +143,10 @@ public final class Burials {
       BiConsumer<Catalog.Update, List<Integer>> record) {
     for (List<Integer> some : Lists.partition(layers, PER_UPDATE)) {
       for (List<Integer> few : Lists.partition(some, AT_ONCE)) {
-        router.rpc().pacer().spend(router.lane(), NANOS_PER_LAYER * few.size(), () -> tellShards(few, life));
+        router
+            .rpc()
+            .pacer()
+            .spend(router.lane(), NANOS_PER_LAYER * few.size(), () -> tellShards(few, life));
       }
       catalog.change(
           router.lane().deadline(CALL_MILLIS),

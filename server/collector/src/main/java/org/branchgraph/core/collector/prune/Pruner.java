@@ -50,7 +50,8 @@ public final class Pruner {
 
   private void pruneAll() {
     CatalogView catalogView = catalog.view();
-    List<Replica> behind = replicas.all().stream().filter(each -> isBehind(each, catalogView)).toList();
+    List<Replica> behind =
+        replicas.all().stream().filter(each -> isBehind(each, catalogView)).toList();
     List<Replica> due =
         behind.isEmpty() || store.room().isLow()
             ? behind

@@ -5,9 +5,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import org.branchgraph.core.runtime.Lane;
 
-/**
- * How many commits a second a node applies. Any lane may read the rate.
- */
+/** How many commits a second a node applies. Any lane may read the rate. */
 public final class CommitRate {
   private static final long SAMPLE_MILLIS = 2000;
 

@@ -1,6 +1,5 @@
 package org.branchgraph.core.collector.scan;
 
-import org.branchgraph.core.runtime.Pacer;
 import static java.util.Comparator.comparingLong;
 
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Pacer;
 import org.branchgraph.core.shard.Freshness;
 import org.branchgraph.core.shard.GetRequest;
 import org.branchgraph.core.shard.route.Router;
@@ -137,8 +137,9 @@ public final class SpanReading {
               reader.lane(),
               NANOS_PER_SPAN * asked.size() + NANOS_PER_RECORD * records,
               () ->
-          source.apply(
-              asked.stream().map(Rest::span).toList(), reader.lane().deadline(CALL_MILLIS)));
+                  source.apply(
+                      asked.stream().map(Rest::span).toList(),
+                      reader.lane().deadline(CALL_MILLIS)));
       records = 0;
       try (Account memory = reader.layers().heap().open()) {
         // Collection must not starve, so clients' work makes room for these.

@@ -1,10 +1,10 @@
 package org.branchgraph.core.collector.sweep;
 
-import java.util.function.Supplier;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchRef;
@@ -87,14 +87,17 @@ public record BranchAccess(
 
   /** Commits the records whatever else has happened, and returns the stamp. */
   long write(List<Version> writes) {
-    return paced(writes, () -> transactions.run(
-        branch.getId(),
-        false,
-        deadline(writes.size()),
-        transaction -> {
-          writes.forEach(transaction::write);
-          return transaction.commit();
-        }));
+    return paced(
+        writes,
+        () ->
+            transactions.run(
+                branch.getId(),
+                false,
+                deadline(writes.size()),
+                transaction -> {
+                  writes.forEach(transaction::write);
+                  return transaction.commit();
+                }));
   }
 
   /**
@@ -121,8 +124,11 @@ public record BranchAccess(
 
   /** Fails with {@code CONFLICT} if any of the spans has changed since the snapshot. */
   long commit(View snapshot, List<Span> spans, List<Version> writes) {
-    return paced(writes, () -> transactions.commitIfUnchanged(
-        branch.getId(), snapshot.stamp(), spans, writes, deadline(writes.size())));
+    return paced(
+        writes,
+        () ->
+            transactions.commitIfUnchanged(
+                branch.getId(), snapshot.stamp(), spans, writes, deadline(writes.size())));
   }
 
   private long paced(List<Version> writes, Supplier<Long> commit) {

@@ -20,7 +20,6 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
-import org.jspecify.annotations.Nullable;
 
 /** The nodes that share one branch's sweep, by their {@link SweepService}: some of its holders. */
 final class Crew {
@@ -80,9 +79,9 @@ final class Crew {
         request ->
             answers.accept(
                 request,
-                        send(method, request, underWay)
-                            .or(() -> send(method, request, underWay))
-                            .orElseGet(() -> turnsHere.pass(() -> here.apply(request)))));
+                send(method, request, underWay)
+                    .or(() -> send(method, request, underWay))
+                    .orElseGet(() -> turnsHere.pass(() -> here.apply(request)))));
   }
 
   private <Q extends MessageLite, R extends MessageLite> Optional<R> send(
