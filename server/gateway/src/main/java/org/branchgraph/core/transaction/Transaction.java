@@ -45,6 +45,7 @@ import org.branchgraph.core.transaction.snapshot.StrongSnapshot;
 import org.branchgraph.core.transaction.snapshot.WeakSnapshot;
 import org.branchgraph.core.view.BranchReader;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.transaction.commit.Committer;
 import org.jspecify.annotations.Nullable;
 
 /** One open transaction, at the level of records: a snapshot, and the edits buffered over it. */
@@ -58,7 +59,7 @@ public final class Transaction extends Bag.Member {
   }
 
   /** What {@link #commit(CommitId, boolean)} returns if it has to be called again. */
-  public static final long UNFINISHED = -1;
+  public static final long UNFINISHED = Committer.UNFINISHED;
 
   /** A strong snapshot remembers no more spans than this. */
   private static final int READ_SET_MAX = 200_000;
@@ -77,7 +78,7 @@ public final class Transaction extends Bag.Member {
   private @Nullable Rescues rescues;
 
   private @Nullable Preview preview;
-  private @Nullable CommitLoop commits;
+  private @Nullable CommitPlanner commits;
   private int stepsSeen = Integer.MAX_VALUE;
   private int spansRead;
   private long committedAt;
@@ -292,7 +293,7 @@ public final class Transaction extends Bag.Member {
     Quarantine.requireInUse(layers.branch());
     dropPreview();
     if (commits == null) {
-      commits = new CommitLoop(transactions, snapshots, layers, snapshot, steps, work);
+      commits = new CommitPlanner(transactions, snapshots, layers, snapshot, steps, work);
     }
     CommitRequest.Builder shell =
         CommitRequest.newBuilder()

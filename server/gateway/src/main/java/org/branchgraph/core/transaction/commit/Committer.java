@@ -3,11 +3,9 @@ package org.branchgraph.core.transaction.commit;
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 import static org.branchgraph.core.runtime.Failure.Kind.INTERNAL;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
-import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 import static org.branchgraph.core.runtime.Failure.Kind.NO_REPLY;
 import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
-import static org.branchgraph.core.runtime.Failure.Kind.UNORDERED;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 
 import java.util.ArrayList;
@@ -38,6 +36,13 @@ import org.branchgraph.core.transaction.plan.Weights;
 import org.branchgraph.core.transaction.plan.Work;
 import org.branchgraph.core.view.BranchReader;
 import org.branchgraph.core.view.Views;
+import org.branchgraph.core.transaction.commit.AttemptOutcome.Busy;
+import org.branchgraph.core.transaction.commit.AttemptOutcome.Committed;
+import org.branchgraph.core.transaction.commit.AttemptOutcome.Failed;
+import org.branchgraph.core.transaction.commit.AttemptOutcome.RouteOutdated;
+import org.branchgraph.core.transaction.commit.AttemptOutcome.Unfinished;
+import org.branchgraph.core.transaction.commit.AttemptOutcome.Unordered;
+import org.branchgraph.core.runtime.Invariants;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +51,9 @@ import org.jspecify.annotations.Nullable;
  * OUTCOME_UNKNOWN} means that nothing was committed.
  */
 public final class Committer {
+  /** In place of a stamp: its source could make no request yet. */
+  public static final long UNFINISHED = -1;
+
   /** A commit on more is waited for longer: it is as slow as the slowest, and dear to settle. */
   private static final int FEW_SHARDS = 32;
 
@@ -69,9 +77,10 @@ public final class Committer {
   private final ShardWindows shardWindows;
   private final AddWindows addWindows;
   private final Deadline deadline;
+  private CommitRequest.@Nullable Builder request;
   private int attempts;
   private int unanswered;
-  private boolean retried;
+  private boolean hasTried;
 
   /** A stamp at or above all that was acknowledged before the commit began. */
   private @Nullable Promise<Long> barrier;
@@ -104,32 +113,66 @@ public final class Committer {
   }
 
   public long commit(CommitRequest.Builder whole) {
-    return commit(whole, Caller.SYSTEM);
+    return commit(() -> whole, Caller.SYSTEM);
   }
 
-  public long commit(CommitRequest.Builder whole, Caller author) {
-    whole.setToken(author.token());
-    attempts = Math.max(attempts, CommitAttempt.beforeFirstOf(whole.getClaim()));
-    for (int tries = 0; ; tries++) {
-      if (clock.isAgreed()) {
-        whole.setExpires(clock.now() + deadline.millisLeft() * Stamps.MILLISECOND);
-      }
-      long beganNanos = router.lane().nanos();
-      try {
-        return router.routed(
-            deadline,
-            map -> {
-              permit(author, map, whole);
-              return attempt(map, whole.setAttempt(++attempts).build(), author.user());
-            });
-      } catch (Failure failure) {
-        if (failure.kind() == UNORDERED) {
-          placeAfterAllAcknowledged(whole, tries, (router.lane().nanos() - beganNanos) / 1_000_000);
-        } else if (failure.kind() != LOCKED && failure.kind() != WRONG_REPLICA) {
-          throw failure;
+  /** Returns the commit's stamp, or {@link #UNFINISHED}. */
+  public long commit(CommitSource source, Caller author) {
+    int pauses = 0;
+    int splits = 0;
+    while (true) {
+      switch (attempt(source, author)) {
+        case Committed(long stamp) -> {
+          return stamp;
         }
-        deadline.backOff(tries, failure);
+        case Unfinished() -> {
+          return UNFINISHED;
+        }
+        case Busy(Failure why) -> deadline.backOff(pauses++, why);
+        case Unordered(Failure why, long tookMillis) -> {
+          placeAfterAllAcknowledged(Invariants.present(request, "a request"), pauses, tookMillis);
+          deadline.backOff(pauses++, why);
+        }
+        case RouteOutdated(Failure why, CatalogView map) -> {
+          deadline.backOff(splits++, why);
+          router.replaceOutdated(map, deadline);
+        }
+        case Failed(Failure why) -> {
+          source.requireWorthAnother(why);
+          request = null;
+          pauses = 0;
+        }
       }
+    }
+  }
+
+  private AttemptOutcome attempt(CommitSource source, Caller author) {
+    try {
+      request = request != null ? request : source.nextRequest();
+    } catch (Failure failure) {
+      return new Failed(failure);
+    }
+    return request == null ? new Unfinished() : attempt(request, author);
+  }
+
+  private AttemptOutcome attempt(CommitRequest.Builder whole, Caller author) {
+    attempts = Math.max(attempts, CommitAttempt.beforeFirstOf(whole.getClaim()));
+    whole.setToken(author.token());
+    if (clock.isAgreed()) {
+      whole.setExpires(clock.now() + deadline.millisLeft() * Stamps.MILLISECOND);
+    }
+    long beganNanos = router.lane().nanos();
+    CatalogView map = router.map();
+    try {
+      permit(author, map, whole);
+      return new Committed(dispatch(map, whole.setAttempt(++attempts).build(), author.user()));
+    } catch (Failure failure) {
+      return switch (failure.kind()) {
+        case LOCKED, WRONG_REPLICA -> new Busy(failure);
+        case UNORDERED -> new Unordered(failure, (router.lane().nanos() - beganNanos) / 1_000_000);
+        case WRONG_SHARD -> new RouteOutdated(failure, map);
+        default -> new Failed(failure);
+      };
     }
   }
 
@@ -183,18 +226,18 @@ public final class Committer {
             () -> requireSmallEnough(Participants.split(map, whole, coordinator)));
   }
 
-  private long attempt(CatalogView map, CommitRequest whole, String user) {
+  private long dispatch(CatalogView map, CommitRequest whole, String user) {
     Shard only = map.onlyShardOf(whole.getLayer());
-    if (only != null && !retried && isSmall(whole) && isLedHere(only.getId())) {
-      retried = true;
+    if (only != null && !hasTried && isSmall(whole) && isLedHere(only.getId())) {
+      hasTried = true;
       return sendHere(only.getId(), whole);
     }
     List<Share> parts = split(map, whole);
     // One that waits for a leader must keep nobody else waiting.
     leadersOf(parts);
     Window.Applicant applicant =
-        new Window.Applicant(user, whole.getId().getClient(), retried, deadline);
-    retried = true;
+        new Window.Applicant(user, whole.getId().getClient(), hasTried, deadline);
+    hasTried = true;
     LongSupplier send =
         () -> {
           shardWindows.pass(parts, applicant);

@@ -151,11 +151,16 @@ public final class Router {
           throw failure;
         }
         deadline.backOff(tries, failure);
-        unlisted.search(deadline);
-        if (catalog.isInReach() || map().shards().size() == map.shards().size()) {
-          catalog.refreshIfReachable(deadline.within(FIRST_TRY_MILLIS));
-        }
+        replaceOutdated(map, deadline);
       }
+    }
+  }
+
+  /** Looks for a newer shard map than one that has met a split. Waits. */
+  public void replaceOutdated(CatalogView map, Deadline deadline) {
+    unlisted.search(deadline);
+    if (catalog.isInReach() || map().shards().size() == map.shards().size()) {
+      catalog.refreshIfReachable(deadline.within(FIRST_TRY_MILLIS));
     }
   }
 

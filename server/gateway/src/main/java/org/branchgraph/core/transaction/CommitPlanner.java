@@ -11,6 +11,7 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.shard.Claim;
 import org.branchgraph.core.shard.CommitRequest;
+import org.branchgraph.core.transaction.commit.CommitSource;
 import org.branchgraph.core.transaction.commit.Committer;
 import org.branchgraph.core.transaction.plan.Checks;
 import org.branchgraph.core.transaction.plan.PropOperations;
@@ -26,10 +27,10 @@ import org.branchgraph.core.view.BranchReader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans a transaction's commit and sends it, again and again while other commits change what its
- * edits depend on. A delete of many links is staged first, which can take several calls.
+ * Turns a transaction's edits into requests for the {@link Committer}, anew while other commits
+ * change what they depend on. A delete of many links is staged first, which can take several calls.
  */
-final class CommitLoop implements AutoCloseable {
+final class CommitPlanner implements AutoCloseable {
   private static final int LARGE_DELETES_MAX = 3;
 
   /**
@@ -48,7 +49,7 @@ final class CommitLoop implements AutoCloseable {
   private int largeDeletes;
   private boolean sent;
 
-  CommitLoop(
+  CommitPlanner(
       Transactions transactions,
       SnapshotFactory snapshots,
       BranchReader layers,
@@ -73,63 +74,78 @@ final class CommitLoop implements AutoCloseable {
    * @param shell the request without what it reads, checks and writes
    */
   long run(CommitRequest shell, Caller author) {
-    Deadline deadline = work.deadline();
-    Committer committer = transactions.committer(deadline);
-    boolean nearLimit = false;
-    Account account = deadline.account();
-    long before = account.used();
-    for (int retries = 0; ; retries++) {
-      Basis basis = basisFor(shell, retries);
-      boolean planned = false;
-      try {
-        account.giveBack(account.used() - before);
-        CommitRequest.Builder request = plan(shell, basis, retries > 0, nearLimit);
-        if (request == null) {
-          account.giveBack(account.used() - before);
-          account.resign();
-          Deadline patience = deadline.within(deadline.millisLeft() * 3 / 4);
-          Invariants.present(largeDelete, "a delete").staged().endsBy(patience);
-          return Transaction.UNFINISHED;
-        }
-        // The plan's own tables are garbage by now.
-        account.giveBack(Math.min(account.used() - before, Weights.freedAfterPlanning(request)));
-        sent = true;
-        planned = true;
-        return committer.commit(request, author);
-      } catch (Failure failure) {
-        if (failure.kind() == Failure.Kind.NEAR_LIMIT) {
-          nearLimit = true;
-        } else if (retries > 0
-            && !nearLimit
-            && !planned
-            && failure.isTransient()
-            && deadline.passed()) {
-          throw contended();
-        } else {
-          requireWorthRetrying(failure, basis, planned);
-        }
-      }
-    }
+    return transactions.committer(work.deadline()).commit(new Plans(shell), author);
   }
 
-  /** Returns only if the failure came from a basis that is out of date, and there is time left. */
-  private void requireWorthRetrying(Failure failure, Basis basis, boolean planned) {
-    // Nothing holds the horizon for the basis, so a slow commit can outlast a short retention.
-    boolean basisOutdated =
-        failure.kind() == Failure.Kind.CONFLICT || failure.kind() == Failure.Kind.EXPIRED;
-    if (failure.isTransient()
-        || failure.kind() == Failure.Kind.OUTCOME_UNKNOWN
-        || (basisOutdated ? basis.isUnread() : planned)) {
-      throw failure;
+  /** Those of one call. */
+  private final class Plans implements CommitSource {
+    private final CommitRequest shell;
+    private final Deadline deadline = work.deadline();
+    private final Account account = deadline.account();
+    private final long usedBefore = account.used();
+    private Basis basis;
+    private int retries;
+    private boolean nearLimit;
+    private boolean planned;
+
+    Plans(CommitRequest shell) {
+      this.shell = shell;
+      basis = basisFor(shell, 0);
     }
-    // An edit that failed because of a stale read deserves another run, not an error.
-    if (snapshot instanceof StrongSnapshot strong) {
-      strong.requireUnchanged(work.deadline());
+
+    @Override
+    public CommitRequest.@Nullable Builder nextRequest() {
+      account.giveBack(drawn());
+      CommitRequest.Builder request = plan(shell, basis, retries > 0, nearLimit);
+      if (request == null) {
+        account.giveBack(drawn());
+        account.resign();
+        Deadline patience = deadline.within(deadline.millisLeft() * 3 / 4);
+        Invariants.present(largeDelete, "a delete").staged().endsBy(patience);
+      } else {
+        // The plan's own tables are garbage by now.
+        account.giveBack(Math.min(drawn(), Weights.freedAfterPlanning(request)));
+        sent = true;
+        planned = true;
+      }
+      return request;
     }
-    if (!basisOutdated) {
-      throw failure;
-    } else if (work.deadline().passed()) {
-      throw contended();
+
+    private long drawn() {
+      return account.used() - usedBefore;
+    }
+
+    @Override
+    public void requireWorthAnother(Failure failure) {
+      if (failure.kind() == Failure.Kind.NEAR_LIMIT) {
+        nearLimit = true;
+      } else if (failure.isTransient() || failure.kind() == Failure.Kind.OUTCOME_UNKNOWN) {
+        boolean lostToOthers = retries > 0 && !nearLimit && !planned && deadline.passed();
+        throw lostToOthers && failure.isTransient() ? contended() : failure;
+      } else {
+        requireOutdatedBasis(failure);
+      }
+      planned = false;
+      basis = basisFor(shell, ++retries);
+    }
+
+    /** Returns only if the failure came from a basis that is out of date, and there is time left. */
+    private void requireOutdatedBasis(Failure failure) {
+      // Nothing holds the horizon for the basis, so a slow commit can outlast a short retention.
+      boolean basisOutdated =
+          failure.kind() == Failure.Kind.CONFLICT || failure.kind() == Failure.Kind.EXPIRED;
+      if (basisOutdated ? basis.isUnread() : planned) {
+        throw failure;
+      }
+      // An edit that failed because of a stale read deserves another run, not an error.
+      if (snapshot instanceof StrongSnapshot strong) {
+        strong.requireUnchanged(deadline);
+      }
+      if (!basisOutdated) {
+        throw failure;
+      } else if (deadline.passed()) {
+        throw contended();
+      }
     }
   }
 
