@@ -62,9 +62,11 @@ public interface CatalogView {
 
   /** Those of {@link #shards} that list a member on the node with this peer address. */
   default List<Shard> shardsOn(String node) {
-    return shards().stream()
-        .filter(shard -> shard.getMembersList().stream().anyMatch(it -> it.getNode().equals(node)))
-        .toList();
+    return shards().stream().filter(shard -> isOn(shard, node)).toList();
+  }
+
+  static boolean isOn(Shard shard, String node) {
+    return shard.getMembersList().stream().anyMatch(member -> member.getNode().equals(node));
   }
 
   /** The other nodes that those shards list. */

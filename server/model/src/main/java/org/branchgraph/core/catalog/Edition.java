@@ -76,8 +76,8 @@ final class Edition implements CatalogView {
         // A shard's first position never changes.
         Shard known = shard == null ? nextShards.get(idIn(path)) : shard;
         nextStarts = known == null ? nextStarts : set(nextStarts, known.getFrom(), shard);
+        nextShortcuts.forgetShard(nextShards.get(idIn(path)), shard);
         nextShards = set(nextShards, idIn(path), shard);
-        nextShortcuts.forgetShards();
       } else if (path.startsWith(NODE_PATH)) {
         nextShortcuts.forgetNodes();
       }

@@ -6,10 +6,12 @@ import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +32,7 @@ final class FlatLookups {
 
   private final @Nullable Branch[] branches;
   private volatile @Nullable Ranges ranges;
-  private Map<String, List<Shard>> shardsByNode = new ConcurrentHashMap<>();
+  private final Map<String, List<Shard>> shardsByNode = new ConcurrentHashMap<>();
   private volatile @Nullable SortedMap<String, NodeRow> nodes;
 
   FlatLookups() {
@@ -40,7 +42,7 @@ final class FlatLookups {
   private FlatLookups(FlatLookups earlier) {
     branches = earlier.branches.clone();
     ranges = earlier.ranges;
-    shardsByNode = earlier.shardsByNode;
+    shardsByNode.putAll(earlier.shardsByNode);
     nodes = earlier.nodes;
   }
 
@@ -53,9 +55,13 @@ final class FlatLookups {
     Arrays.fill(branches, firstSlot(id), firstSlot(id) + WAYS, null);
   }
 
-  void forgetShards() {
+  /** For a row that has changed, come or gone. Most nodes have no part in it. */
+  void forgetShard(@Nullable Shard before, @Nullable Shard after) {
     ranges = null;
-    shardsByNode = new ConcurrentHashMap<>();
+    Stream.of(before, after)
+        .filter(Objects::nonNull)
+        .flatMap(shard -> shard.getMembersList().stream())
+        .forEach(member -> shardsByNode.remove(member.getNode()));
   }
 
   void forgetNodes() {

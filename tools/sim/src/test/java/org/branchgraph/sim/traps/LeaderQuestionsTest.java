@@ -30,6 +30,22 @@ class LeaderQuestionsTest {
   }
 
   @Test
+  void aDecisionThatWaitsForAnEntryCastsNoDoubtOnItsLeader() {
+    Stage.playOnce(
+        stage -> {
+          SimBranch main = stage.via(2);
+          AtomicInteger questions = countQuestions(stage);
+          for (int i = 0; i < 20; i++) {
+            SimTransaction tx = main.weak();
+            tx.link(stage.left, "feeds" + i, stage.right);
+            tx.commit();
+            stage.world.sleep(330);
+          }
+          assertThat(questions.get()).isLessThan(5);
+        });
+  }
+
+  @Test
   void aCommitThatWentToALeaderWhichHadGoneIsMadeOnce() {
     Stage.play(
         stage -> {

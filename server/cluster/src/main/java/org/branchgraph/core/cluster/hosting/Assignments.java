@@ -1,11 +1,13 @@
 package org.branchgraph.core.cluster.hosting;
 
-import com.google.common.collect.Iterables;
-import java.util.BitSet;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Shard;
@@ -21,13 +23,17 @@ import org.jspecify.annotations.Nullable;
 record Assignments(String self) {
   /** The groups that may want a replica here. Every node asks at every change of any shard. */
   List<Shard> candidates(CatalogView view) {
-    BitSet changing = new BitSet();
-    view.rows(GroupChanges.TABLE, "").values().forEach(change -> changing.set(change.getGroup()));
-    List<Shard> groups = PlacedGroups.all(view);
+    SortedSet<Shard> shards = new TreeSet<>(Comparator.comparingLong(Shard::getFrom));
+    shards.addAll(view.shardsOn(self));
+    for (Change change : view.rows(GroupChanges.TABLE, "").values()) {
+      if (view.shard(change.getGroup()) instanceof Shard changing) {
+        shards.add(changing);
+      }
+    }
+    List<Shard> groups = new ArrayList<>(view.rows(CatalogTable.CATALOG_GROUP, "").values());
     groups.removeIf(
-        group ->
-            !changing.get(group.getId())
-                && !Iterables.any(group.getMembersList(), each -> each.getNode().equals(self)));
+        group -> !CatalogView.isOn(group, self) && GroupChanges.of(view, group.getId()) == null);
+    groups.addAll(shards);
     return groups;
   }
 

@@ -54,6 +54,35 @@ final class OverdueCalls {
             });
   }
 
+  /** As {@link #watch}, for a call that is not late before so long. */
+  void watchAfter(long millis, Peer peer, int shard, Promise<?> reply) {
+    if (!peer.isSelf) {
+      lane.schedule(millis, new Grace(shard, new Call(peer, lane.nanos(), reply)));
+    }
+  }
+
+  private final class Grace implements Lane.Timeout {
+    private final int shard;
+    private final Call call;
+
+    Grace(int shard, Call call) {
+      this.shard = shard;
+      this.call = call;
+    }
+
+    @Override
+    public boolean isNeeded() {
+      return !call.reply().isDone();
+    }
+
+    @Override
+    public void run() {
+      if (isNeeded()) {
+        add(shard, call);
+      }
+    }
+  }
+
   private void add(int shard, Call call) {
     List<Call> calls = byShard.get(shard);
     if (calls == null) {

@@ -38,6 +38,10 @@ public final class Router {
 
   private static final long FIRST_TRY_MILLIS = 700;
   private static final int SLOW_FIRST_TRY = 3;
+
+  /** A healthy leader lets a decision wait up to 250 ms for an entry to ride with. */
+  private static final long DECISION_MILLIS = 300;
+
   private static final int BYTES_PER_MILLI = 4096;
 
   /** How a call that any replica can serve deals with trouble. */
@@ -331,7 +335,9 @@ public final class Router {
     }
     Promise<R> reply = transmit(peer.node, shard, method, request, deadline);
     reply.onDone(done -> feedback.note(peer, shard, done.failure(), sentNanos, deadline));
-    if (!method.equals(ShardCalls.STATUS)) {
+    if (method.equals(ShardCalls.DECIDE)) {
+      overdue.watchAfter(DECISION_MILLIS, peer, shard, reply);
+    } else if (!method.equals(ShardCalls.STATUS)) {
       overdue.watch(peer, shard, reply);
     }
     return reply;
