@@ -129,7 +129,9 @@ final class CommitPlanner implements AutoCloseable {
       basis = basisFor(shell, ++retries);
     }
 
-    /** Returns only if the failure came from a basis that is out of date, and there is time left. */
+    /**
+     * Returns only if the failure came from a basis that is out of date, and there is time left.
+     */
     private void requireOutdatedBasis(Failure failure) {
       // Nothing holds the horizon for the basis, so a slow commit can outlast a short retention.
       boolean basisOutdated =

@@ -33,6 +33,7 @@ import org.branchgraph.core.shard.CommitAttempt;
 import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.index.PropSearch;
 import org.branchgraph.core.transaction.commit.CommitTerms;
+import org.branchgraph.core.transaction.commit.Committer;
 import org.branchgraph.core.transaction.plan.Weights;
 import org.branchgraph.core.transaction.plan.Work;
 import org.branchgraph.core.transaction.plan.WritePlan;
@@ -45,7 +46,6 @@ import org.branchgraph.core.transaction.snapshot.StrongSnapshot;
 import org.branchgraph.core.transaction.snapshot.WeakSnapshot;
 import org.branchgraph.core.view.BranchReader;
 import org.branchgraph.core.view.View;
-import org.branchgraph.core.transaction.commit.Committer;
 import org.jspecify.annotations.Nullable;
 
 /** One open transaction, at the level of records: a snapshot, and the edits buffered over it. */
