@@ -16,6 +16,9 @@ final class KernelCounters {
   /** The last of the times that add up to all. See proc_stat(5). */
   private static final int STEAL_COLUMN = 8;
 
+  private static final int IDLE_INDEX = 3;
+  private static final int IOWAIT_INDEX = 4;
+
   private KernelCounters() {}
 
   static MachineTotals read() {
@@ -31,10 +34,11 @@ final class KernelCounters {
           segments.applyAsLong("OutSegs"),
           segments.applyAsLong("RetransSegs"),
           times.stream().mapToLong(Long::parseLong).sum(),
+          Long.parseLong(times.get(IDLE_INDEX)) + Long.parseLong(times.get(IOWAIT_INDEX)),
           Long.parseLong(times.getLast()));
     } catch (IOException e) {
       // A node that is out of file descriptors must still answer the placement controller.
-      return new MachineTotals(0, 0, 0, 0);
+      return new MachineTotals(0, 0, 0, 0, 0);
     }
   }
 }

@@ -3,15 +3,16 @@ package org.branchgraph.core.branch;
 import static java.util.function.Predicate.not;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multiset;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.HostNoise;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.PlacedGroups;
@@ -34,10 +35,15 @@ final class HostLoads {
   /** Of the followers of a full lane, the last whose machine leads none can take half its load. */
   private static final int STANDING_BY = 4;
 
+  /** A neighbour that takes half a core of four, and its packets, counts as so much noise. */
+  private static final int NOISE_OF_A_FULL_LANE = 20;
+
+  private static final int NOISE_PER_GRADE = 5;
+
   /** For each machine, those that follow the same full lanes. */
   private final ListMultimap<String, String> fellowFollowers = ArrayListMultimap.create();
 
-  private final Set<String> leading = new HashSet<>();
+  private final Multiset<String> leading = HashMultiset.create();
   private final CatalogView view;
   private final Map<String, String> hosts = new HashMap<>();
   private final Map<String, Integer> loads = new HashMap<>();
@@ -74,16 +80,28 @@ final class HostLoads {
         .orElse(0);
   }
 
-  /** Whether the machine that leads the shard leads a full lane already. */
-  boolean leadsFullLane(Shard shard) {
-    return leading.contains(hostOf(shard.getMembers(0).getNode()));
+  /**
+   * What a lane of forks on that shard would suffer from its machines, in grades of noise. So a
+   * quiet machine gets a second full lane before a noisy one gets any.
+   */
+  int disturbanceOf(Shard shard) {
+    String leader = shard.getMembers(0).getNode();
+    // One follower makes the majority.
+    int follower =
+        shard.getMembersList().stream()
+            .skip(1)
+            .mapToInt(member -> HostNoise.ofNode(view, member.getNode()))
+            .min()
+            .orElse(0);
+    int noise = HostNoise.ofNode(view, leader) + follower / 2;
+    return (noise + NOISE_OF_A_FULL_LANE * leading.count(hostOf(leader))) / NOISE_PER_GRADE;
   }
 
   /** Counts a lane full of forks on that shard. */
   void fill(Shard shard) {
     String leader = hostOf(shard.getMembers(0).getNode());
     loads.merge(leader, LEADING, Integer::sum);
-    if (leading.add(leader)) {
+    if (leading.add(leader, 1) == 0) {
       fellowFollowers.get(leader).forEach(host -> loads.merge(host, STANDING_BY, Integer::sum));
     }
     List<String> spare = followersOf(shard).stream().filter(not(leading::contains)).toList();

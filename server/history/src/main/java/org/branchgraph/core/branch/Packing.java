@@ -118,7 +118,7 @@ final class Packing {
    * in one place, and then those that have forks already. Of the rest, one node of each replica set
    * leads before a second one of any does: its followers can then carry all its load if it fails,
    * or a part if it is overloaded. The last to lead is the one that serves the set's inherited
-   * reads. Among equals, the lane whose machine has the least work comes first, and then one with a
+   * reads. Among equals, the lane whose machine is quietest and has the least work comes first, and then one with a
    * follower on an idle machine.
    */
   private final class Lanes extends AbstractIterator<List<Layers.Room>> {
@@ -126,7 +126,7 @@ final class Packing {
     private record Rank(
         int inUse,
         int round,
-        boolean hostLeads,
+        int disturbance,
         boolean pooling,
         int hostLoad,
         int followerLoad,
@@ -136,7 +136,7 @@ final class Packing {
         new PriorityQueue<>(
             Comparator.comparingInt((Rank rank) -> -rank.inUse())
                 .thenComparingInt(Rank::round)
-                .thenComparing(Rank::hostLeads)
+                .thenComparingInt(Rank::disturbance)
                 .thenComparing(Rank::pooling)
                 .thenComparingInt(Rank::hostLoad)
                 .thenComparingInt(Rank::followerLoad)
@@ -206,7 +206,7 @@ final class Packing {
       return new Rank(
           inUse,
           others.size(),
-          hostLoads.leadsFullLane(shard),
+          hostLoads.disturbanceOf(shard),
           pooling,
           hostLoads.atLeaderOf(shard),
           hostLoads.atFollowerOf(shard),

@@ -126,7 +126,8 @@ public final class Machine {
   }
 
   public MachineTotals totals() {
-    return new MachineTotals(sent, lost, cores() * world.nanos(), stolenNanos);
+    long time = cores() * world.nanos();
+    return new MachineTotals(sent, lost, time, time - computedNanos - stolenNanos, stolenNanos);
   }
 
   /** Takes the first free core for work of a real core's so many nanoseconds. Returns the wait. */

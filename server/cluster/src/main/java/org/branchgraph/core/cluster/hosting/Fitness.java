@@ -70,7 +70,7 @@ public final class Fitness {
         .setStalled(lane.stalled())
         .setSyncMillis(replication.syncMillis(control.nanos()))
         .setResentShare(machine.ownLoss(control.nanos()))
-        .setStolenShare(machine.stolenShare())
+        .setNoise(machine.noiseNow())
         .build();
   }
 }

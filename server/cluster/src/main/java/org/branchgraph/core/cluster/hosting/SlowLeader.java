@@ -65,7 +65,9 @@ public final class SlowLeader {
   /** The same for disks, of which a follower asks less. */
   private static final int TIMES_FASTER = 5;
 
-  private static final double SUCCESSOR_STOLEN_MAX = 0.2;
+  /** A noisier machine has passed its trial by luck. */
+  private static final double NOISE_MARGIN = 0.05;
+
   private static final double SUCCESSOR_BUSY_MAX = 0.9;
 
   /** Of a lane, for a quiet group, so that those are dealt out among the followers. */
@@ -280,9 +282,9 @@ public final class SlowLeader {
     double stalledMax =
         trouble == Trouble.PROCESSOR
             ? Math.min(STALLED_MAX, own.getStalled() / own.getBusy() / TIMES_BETTER)
-            : STALLED_MAX;
+            : STALLED_MAX + own.getNoise();
     return other.getStalled() < stalledMax
-        && other.getStolenShare() < SUCCESSOR_STOLEN_MAX
+        && (trouble != Trouble.PROCESSOR || other.getNoise() < own.getNoise() + NOISE_MARGIN)
         && !Trouble.NETWORK.shows.test(other)
         && other.getSyncMillis() <= Math.max(SYNC_MILLIS_MAX, own.getSyncMillis() / TIMES_FASTER)
         && (trouble != Trouble.DISK || other.getSyncMillis() * TIMES_FASTER < own.getSyncMillis());

@@ -58,7 +58,7 @@ final class Balancer {
    * A node that has been away would take all its shards back at once, and be sent their clients
    * meanwhile. Without that claim, it is given work as any light node is: when it is fit for it.
    * Nor do forks at work go back after a stall, which would cost them a second change of leader,
-   * unless they now share a lane with others.
+   * unless they now share a lane with others, or have come to a worse machine.
    */
   private void keepStandIn(Census.Group group) {
     Member leader = group.leader();
@@ -71,6 +71,7 @@ final class Balancer {
         preferred.ready
             ? group.isPacked()
                 && standIn.ready
+                && !NoisyHosts.isMuchQuieter(preferred, standIn)
                 && !plan.hasJustChanged(preferred)
                 && standIn.shardsAtWorkOn(standIn.lanes.laneOf(group.id())).stream()
                     .noneMatch(other -> other.isPacked() && standIn.isPreferredBy(other))
@@ -162,7 +163,7 @@ final class Balancer {
   private void evenLeaders(Seat from) {
     for (Census.Group group : from.groups) {
       Predicate<Seat> leadsFewer =
-          to -> plan.isCalm(to) && hasTime(to, group) && from.leaders > to.leaders + 1;
+          to -> plan.isCalm(to) && hasTime(to, group) && from.leaders > to.leaders + 1 && to.noise <= from.noise;
       if (from.isPreferredBy(group)
           && plan.isCalm(from)
           && isMovable(group)

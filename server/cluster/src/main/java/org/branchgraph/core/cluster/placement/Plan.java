@@ -35,6 +35,9 @@ public final class Plan {
   private static final Logger LOG = LoggerFactory.getLogger(Plan.class);
   private static final int WARMING_ONE_IN = 6;
 
+  /** In place of the description of a step that is too frequent to be logged. */
+  static final String ROUTINE = "";
+
   /** It is taken only if what it was planned on still holds. */
   private record Step(
       String description, Predicate<CatalogView> holds, Consumer<Catalog.Update> action) {}
@@ -436,7 +439,7 @@ public final class Plan {
 
   void record(Catalog catalog, Deadline deadline) {
     if (!steps.isEmpty()) {
-      catalog.update(deadline, this::take).forEach(step -> LOG.info("{}", step.description()));
+      catalog.update(deadline, this::take).stream().map(Step::description).filter(text -> !text.equals(ROUTINE)).forEach(text -> LOG.info("{}", text));
     }
   }
 

@@ -57,6 +57,7 @@ final class Repacking {
     long patience = GATHER_AFTER_MILLIS << gatherings.getOrDefault(group.id(), 0);
     if (from.equals(to)
         || !to.ready
+        || NoisyHosts.isMuchQuieter(from, to)
         || to.lanes.busy(group) + (strained ? 1 : LaneLoads.JOINING_COST) * share
             > GATHERED_MAX * stretch
         || scattered.extend(group.id()) < patience

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.catalog.HostNoise;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.cluster.NodeReport;
 import org.branchgraph.core.cluster.ReplicaReport;
@@ -44,6 +45,9 @@ public final class Seat {
   final LaneLoads lanes;
   final Machine machine;
 
+  /** Its machine's {@link HostNoise}. */
+  final int noise;
+
   /** What it holds and what is free, together. */
   private final double diskBytes;
 
@@ -65,6 +69,7 @@ public final class Seat {
   Seat(NodeRow node, Census census, boolean returning, Machine machine) {
     this.node = node;
     this.machine = machine;
+    noise = HostNoise.of(census.view, node);
     NodeReport report = census.report(node.getAddress());
     NodeReport said = report == null ? NodeReport.getDefaultInstance() : report;
     available = report != null && !said.getDraining() && !node.getRetiring() && !node.getAbsent();
@@ -99,9 +104,9 @@ public final class Seat {
     return lanes.leading(group) / machine.stretch();
   }
 
-  /** Work goes where this is lowest: to an idle lane, and of those to one on an idle machine. */
+  /** Work goes where this is lowest: to an idle lane, and of those to one on an idle and quiet machine. */
   double strain(double laneBusy) {
-    return laneBusy + MACHINE_WEIGHT * machine.load();
+    return laneBusy + MACHINE_WEIGHT * machine.load() + noise / 100.0;
   }
 
   double diskShare() {

@@ -26,6 +26,7 @@ public final class Steward {
   private final Cooldowns cooldowns = new Cooldowns();
   private final Stragglers stragglers;
   private final Repacking repacking;
+  private final NoisyHosts noisyHosts;
   private final Eras eras;
   private final List<Runnable> followUps = new ArrayList<>();
 
@@ -39,6 +40,7 @@ public final class Steward {
     repacking = new Repacking(lane);
     stragglers = new Stragglers(lane);
     relief = new Relief(lane);
+    noisyHosts = new NoisyHosts(lane);
   }
 
   public void register(Duties duties) {
@@ -59,9 +61,11 @@ public final class Steward {
     eras.plan(census, plan);
     Repairs.plan(census, attendance, plan);
     stragglers.plan(census, plan);
+    noisyHosts.record(census, plan);
     if (census.rules.getBalance()) {
       RangePlanner.plan(census, plan, clock.now());
       relief.plan(census, plan);
+      NoisyHosts.moveLeaders(census, plan);
       repacking.plan(census, plan, relief.isStrained());
       Balancer.plan(census, plan, relief.isStrained());
     }

@@ -34,6 +34,14 @@ final class Stragglers {
   /** The usual time varies from round to round, which must not end a suspicion. */
   private static final int TIMES_USUAL_FOR_SUSPECT = 3;
 
+  /** On virtual machines a third of the nodes may be five times as late as the median one. */
+  private static final int TIMES_MOST = 3;
+
+  /** A tenth of the nodes may be late together, and in a small cluster those of three machines. */
+  private static final int LATE_ONE_IN = 10;
+
+  private static final int LATE_NODES_MIN = 15;
+
   private static final long SLOW_AFTER_MILLIS = 2500;
 
   /** The next placement controller has yet to begin its own watch. */
@@ -63,6 +71,7 @@ final class Stragglers {
         Math.max(STOLEN_SHARE, TIMES_USUAL * median(census, plan, NodeReport::getStolenShare));
     double syncMillisMax =
         Math.max(SYNC_MILLIS, TIMES_USUAL * median(census, plan, NodeReport::getSyncMillis));
+    double lateMillisMax = Math.max(LATE_MILLIS, TIMES_MOST * mostlyBelow(census, plan));
     double forkCommitsUsual = OUTSTANDING * plan.usualForkCommits();
     for (Seat seat : plan.working()) {
       String node = seat.node.getAddress();
@@ -71,7 +80,7 @@ final class Stragglers {
       long usual = report.getTravelMillis() - report.getLateMillis();
       int times = slow || changed.wasExtended(node) ? TIMES_USUAL_FOR_SUSPECT : TIMES_USUAL;
       boolean sendsLate =
-          (report.getLateMillis() > LATE_MILLIS && report.getTravelMillis() > times * usual)
+          (report.getLateMillis() > lateMillisMax && report.getTravelMillis() > times * usual)
               || report.getResentShare() > resentMax;
       // Its load would make the next machine as late, and the mark would keep it from being shared.
       boolean late =
@@ -115,13 +124,23 @@ final class Stragglers {
   }
 
   private static double median(Census census, Plan plan, ToDoubleFunction<NodeReport> figure) {
-    double[] all =
-        plan.working().stream()
-            .map(seat -> reportOf(census, seat))
-            .mapToDouble(figure)
-            .sorted()
-            .toArray();
+    double[] all = sorted(census, plan, figure);
     return all.length == 0 ? 0 : all[all.length / 2];
+  }
+
+  /** The lateness that only a few nodes exceed. */
+  private static double mostlyBelow(Census census, Plan plan) {
+    double[] all = sorted(census, plan, NodeReport::getLateMillis);
+    int few = Math.max(LATE_NODES_MIN, all.length / LATE_ONE_IN);
+    return all.length <= 2 * few ? 0 : all[all.length - few - 1];
+  }
+
+  private static double[] sorted(Census census, Plan plan, ToDoubleFunction<NodeReport> figure) {
+    return plan.working().stream()
+        .map(seat -> reportOf(census, seat))
+        .mapToDouble(figure)
+        .sorted()
+        .toArray();
   }
 
   private static NodeReport reportOf(Census census, Seat seat) {

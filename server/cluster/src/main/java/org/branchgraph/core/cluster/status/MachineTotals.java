@@ -5,6 +5,7 @@ package org.branchgraph.core.cluster.status;
  *
  * @param sent TCP segments
  * @param time of all its processors, in any unit
- * @param stolen the part of that in which a virtual machine's host ran something else
+ * @param idle the part of that in which they had nothing to run
+ * @param stolen the part in which a virtual machine's host ran something else
  */
-public record MachineTotals(long sent, long resent, long time, long stolen) {}
+public record MachineTotals(long sent, long resent, long time, long idle, long stolen) {}

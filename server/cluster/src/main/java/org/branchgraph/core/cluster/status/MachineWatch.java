@@ -16,19 +16,45 @@ public final class MachineWatch {
   /** Other tenants' peaks of a few seconds are over before any work could have left. */
   private static final float NEWEST_WEIGHT = 0.2f;
 
+  /** Noise is ranked over half a minute, since a change of leader should last for longer. */
+  private static final float NOISE_WEIGHT = 1 / 30f;
+
+  private static final int NOISE_SAMPLES_MIN = 10;
+
+  /** A machine counts as wanting at least so much of its time, or one tick would rank it. */
+  private static final float WANTED_SHARE_MIN = 0.005f;
+
   private static final long OWN_PERIOD_NANOS = 250_000_000;
   private static final long OWN_KEPT_NANOS = 4 * OWN_PERIOD_NANOS;
 
   /** Of the machine's packets. Below it, the node's own sockets are not worth a look. */
   private static final float SUSPICIOUS_SHARE = 0.004f;
 
-  private Supplier<MachineTotals> totals = () -> new MachineTotals(0, 0, 0, 0);
+  /** Smoothed shares of all of the machine's time. */
+  private static final class Theft {
+    float stolen;
+    float wanted;
+
+    void add(float weight, float stolenNow, float wantedNow) {
+      stolen += weight * (stolenNow - stolen);
+      wanted += weight * (wantedNow - wanted);
+    }
+
+    float noise() {
+      return Math.min(1, stolen / Math.max(wanted, WANTED_SHARE_MIN));
+    }
+  }
+
+  private Supplier<MachineTotals> totals = () -> new MachineTotals(0, 0, 0, 0, 0);
   private @Nullable DoubleSupplier ownSockets;
   private MachineTotals atPacketSample = totals.get();
   private MachineTotals atOwnSample = totals.get();
   private MachineTotals last = totals.get();
   private float resentShare;
-  private volatile float stolenShare;
+  private final Theft lately = new Theft();
+  private final Theft lastSeconds = new Theft();
+  private int noiseSamples;
+  private volatile float noiseNow;
   private volatile float ownLoss;
   private volatile long ownSampledNanos = Long.MIN_VALUE;
   private boolean sampling;
@@ -47,8 +73,9 @@ public final class MachineWatch {
     atOwnSample = last;
   }
 
-  public float stolenShare() {
-    return stolenShare;
+  /** The share of the time that it wanted in the last few seconds, and did not get. */
+  public float noiseNow() {
+    return noiseNow;
   }
 
   /** Of this node's packets in the last moment. It is 0 unless somebody has had that sampled. */
@@ -97,11 +124,17 @@ public final class MachineWatch {
       atPacketSample = now;
     }
     if (now.time() > last.time()) {
-      float stolen = (float) (now.stolen() - last.stolen()) / (now.time() - last.time());
-      float before = stolenShare;
-      stolenShare = before + NEWEST_WEIGHT * (stolen - before);
+      float time = now.time() - last.time();
+      float stolen = now.stolen() - last.stolen();
+      float wanted = time - (now.idle() - last.idle());
+      lately.add(Math.max(NOISE_WEIGHT, 1f / ++noiseSamples), stolen / time, wanted / time);
+      lastSeconds.add(NEWEST_WEIGHT, stolen / time, wanted / time);
+      noiseNow = lastSeconds.noise();
       last = now;
     }
-    report.setResentShare(resentShare).setStolenShare(stolenShare);
+    report.setResentShare(resentShare).setStolenShare(lastSeconds.stolen);
+    if (noiseSamples >= NOISE_SAMPLES_MIN) {
+      report.setNoise(lately.noise());
+    }
   }
 }

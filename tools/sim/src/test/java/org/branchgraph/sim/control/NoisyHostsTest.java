@@ -1,0 +1,81 @@
+package org.branchgraph.sim.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.cluster.Charter;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.world.Machine;
+import org.branchgraph.sim.world.World;
+import org.junit.jupiter.api.Test;
+
+/** Machines from which much time is stolen lead only where no better one can. */
+class NoisyHostsTest {
+  private static final int MACHINES = 6;
+
+  @Test
+  void newForksAndTheShardsOfMainAreLedByQuietMachines() {
+    Seeds.run(
+        2,
+        world -> {
+          List<Machine> machines = new ArrayList<>();
+          SimCluster cluster = start(world, machines);
+          // Every copyset of three machines then has a quiet one.
+          List<Machine> noisy = machines.subList(0, 2);
+          noisy.forEach(machine -> machine.setProcessorShare(0.4));
+          world.sleep(40_000);
+
+          List<String> names = IntStream.range(0, 120).mapToObj(i -> "run-" + i).toList();
+          List<SimBranch> forks = cluster.client().branch("main").forkMany(names, 0);
+          world.sleep(1000);
+
+          CatalogView map = cluster.node(0).gateway().router().map();
+          List<Shard> shards = new ArrayList<>(map.shardsOf(Charter.MAIN_ID));
+          forks.forEach(fork -> shards.add(map.shardAt(Keys.firstPosition(fork.info().getId()))));
+          Map<String, SimNode> nodes =
+              cluster.nodes().stream().collect(Collectors.toMap(SimNode::address, node -> node));
+          assertThat(shards)
+              .map(shard -> nodes.get(cluster.replication().leaderOf(shard.getId())))
+              .map(node -> node.host().machine())
+              .doesNotContainAnyElementsOf(noisy);
+        });
+  }
+
+  @Test
+  void nothingMovesWhereAllMachinesAreNoisy() {
+    Seeds.run(
+        2,
+        world -> {
+          List<Machine> machines = new ArrayList<>();
+          SimCluster cluster = start(world, machines);
+          List<Shard> before = List.copyOf(cluster.node(0).gateway().router().map().shards());
+
+          machines.forEach(machine -> machine.setProcessorShare(0.3 + world.random().nextInt(20) / 100.0));
+          world.sleep(60_000);
+
+          assertThat(cluster.node(0).gateway().router().map().shards()).containsAll(before);
+        });
+  }
+
+  private static SimCluster start(World world, List<Machine> machines) {
+    SimCluster cluster = SimCluster.empty(world, SimSpec.of(3 * MACHINES).withLanes(2));
+    for (int i = 0; i < MACHINES; i++) {
+      machines.add(new Machine(world, "machine" + i, 2, 4));
+      machines.getLast().countStolenTime();
+      IntStream.range(0, 3).forEach(unused -> cluster.addNodeOn(machines.getLast()));
+    }
+    cluster.awaitHealthy();
+    return cluster;
+  }
+}
