@@ -118,8 +118,8 @@ final class Packing {
    * in one place, and then those that have forks already. Of the rest, one node of each replica set
    * leads before a second one of any does: its followers can then carry all its load if it fails,
    * or a part if it is overloaded. The last to lead is the one that serves the set's inherited
-   * reads. Among equals, the lane whose machine is quietest and has the least work comes first, and then one with a
-   * follower on an idle machine.
+   * reads. Among equals, the lane whose machine is quietest and has the least work comes first, and
+   * then one with a follower on an idle machine.
    */
   private final class Lanes extends AbstractIterator<List<Layers.Room>> {
     /** A lane's place when it was last looked at. Filling others can only move it back. */

@@ -61,7 +61,8 @@ class NoisyHostsTest {
           SimCluster cluster = start(world, machines);
           List<Shard> before = List.copyOf(cluster.node(0).gateway().router().map().shards());
 
-          machines.forEach(machine -> machine.setProcessorShare(0.3 + world.random().nextInt(20) / 100.0));
+          machines.forEach(
+              machine -> machine.setProcessorShare(0.3 + world.random().nextInt(20) / 100.0));
           world.sleep(60_000);
 
           assertThat(cluster.node(0).gateway().router().map().shards()).containsAll(before);

@@ -163,7 +163,11 @@ final class Balancer {
   private void evenLeaders(Seat from) {
     for (Census.Group group : from.groups) {
       Predicate<Seat> leadsFewer =
-          to -> plan.isCalm(to) && hasTime(to, group) && from.leaders > to.leaders + 1 && to.noise <= from.noise;
+          to ->
+              plan.isCalm(to)
+                  && hasTime(to, group)
+                  && from.leaders > to.leaders + 1
+                  && to.noise <= from.noise;
       if (from.isPreferredBy(group)
           && plan.isCalm(from)
           && isMovable(group)

@@ -69,7 +69,8 @@ final class NoisyHosts {
         Plan.ROUTINE,
         view -> true,
         update -> {
-          changed.forEach((host, noise) -> update.put(HostNoise.TABLE, host, UInt32Value.of(noise)));
+          changed.forEach(
+              (host, noise) -> update.put(HostNoise.TABLE, host, UInt32Value.of(noise)));
           census.view.rows(HostNoise.TABLE, "").keySet().stream()
               .filter(host -> !hosts.contains(host))
               .forEach(host -> update.remove(HostNoise.TABLE, host));

@@ -439,7 +439,10 @@ public final class Plan {
 
   void record(Catalog catalog, Deadline deadline) {
     if (!steps.isEmpty()) {
-      catalog.update(deadline, this::take).stream().map(Step::description).filter(text -> !text.equals(ROUTINE)).forEach(text -> LOG.info("{}", text));
+      catalog.update(deadline, this::take).stream()
+          .map(Step::description)
+          .filter(text -> !text.equals(ROUTINE))
+          .forEach(text -> LOG.info("{}", text));
     }
   }
 

@@ -104,7 +104,10 @@ public final class Seat {
     return lanes.leading(group) / machine.stretch();
   }
 
-  /** Work goes where this is lowest: to an idle lane, and of those to one on an idle and quiet machine. */
+  /**
+   * Work goes where this is lowest: to an idle lane, and of those to one on an idle and quiet
+   * machine.
+   */
   double strain(double laneBusy) {
     return laneBusy + MACHINE_WEIGHT * machine.load() + noise / 100.0;
   }
