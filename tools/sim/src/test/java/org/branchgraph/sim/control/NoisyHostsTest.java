@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.DoubleSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.branchgraph.core.catalog.CatalogView;
@@ -30,7 +31,7 @@ class NoisyHostsTest {
         2,
         world -> {
           List<Machine> machines = new ArrayList<>();
-          SimCluster cluster = start(world, machines);
+          SimCluster cluster = start(world, machines, () -> 1);
           // Every copyset of three machines then has a quiet one.
           List<Machine> noisy = machines.subList(0, 2);
           noisy.forEach(machine -> machine.setProcessorShare(0.4));
@@ -57,23 +58,21 @@ class NoisyHostsTest {
     Seeds.run(
         2,
         world -> {
-          List<Machine> machines = new ArrayList<>();
-          SimCluster cluster = start(world, machines);
+          SimCluster cluster = start(world, new ArrayList<>(), () -> 0.3 + world.random().nextInt(20) / 100.0);
           List<Shard> before = List.copyOf(cluster.node(0).gateway().router().map().shards());
 
-          machines.forEach(
-              machine -> machine.setProcessorShare(0.3 + world.random().nextInt(20) / 100.0));
           world.sleep(60_000);
 
           assertThat(cluster.node(0).gateway().router().map().shards()).containsAll(before);
         });
   }
 
-  private static SimCluster start(World world, List<Machine> machines) {
+  private static SimCluster start(World world, List<Machine> machines, DoubleSupplier share) {
     SimCluster cluster = SimCluster.empty(world, SimSpec.of(3 * MACHINES).withLanes(2));
     for (int i = 0; i < MACHINES; i++) {
       machines.add(new Machine(world, "machine" + i, 2, 4));
       machines.getLast().countStolenTime();
+      machines.getLast().setProcessorShare(share.getAsDouble());
       IntStream.range(0, 3).forEach(unused -> cluster.addNodeOn(machines.getLast()));
     }
     cluster.awaitHealthy();
