@@ -58,7 +58,8 @@ class NoisyHostsTest {
     Seeds.run(
         2,
         world -> {
-          SimCluster cluster = start(world, new ArrayList<>(), () -> 0.3 + world.random().nextInt(20) / 100.0);
+          SimCluster cluster =
+              start(world, new ArrayList<>(), () -> 0.3 + world.random().nextInt(20) / 100.0);
           List<Shard> before = List.copyOf(cluster.node(0).gateway().router().map().shards());
 
           world.sleep(60_000);
