@@ -1,5 +1,6 @@
 package org.branchgraph.raft;
 
+import org.branchgraph.core.store.PackedContent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -97,6 +98,7 @@ final class MemoryStore implements Store {
       for (Batch.Change change : batch.changes()) {
         switch (change) {
           case Batch.Put put -> live.get(put.column()).put(put.key(), put.value());
+          case Batch.PutPacked put -> live.get(Column.CONTENT).put(put.key(), PackedContent.unpack(put.packed()));
           case Batch.Delete delete -> live.get(delete.column()).remove(delete.key());
           case Batch.Clear clear -> rowsOf(clear.range()).clear();
         }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * hash of their column and prefix. One thread at a time appends, and any may read what it has.
  *
  * <pre>
- * change = key length(4) value length(4, or -1 for a deletion) key value
+ * change = key length(4, with the top bit set if the value is packed content)
+ *          value length(4, or -1 for a deletion) key value
  * </pre>
  */
 @SuppressWarnings("EnumOrdinal") // Never stored.
@@ -23,6 +24,7 @@ final class ChangeLog implements AutoCloseable {
   static final int HEADER_BYTES = 8;
   private static final int KEY_LENGTH = 0;
   private static final int VALUE_LENGTH = 4;
+  private static final int PACKED = Integer.MIN_VALUE;
   private static final int COLUMN_BITS = 2;
 
   private final Arena memory = Arena.ofShared();
@@ -67,13 +69,13 @@ final class ChangeLog implements AutoCloseable {
     end = 0;
   }
 
-  void append(Column column, byte[] key, byte @Nullable [] value) {
+  void append(Column column, byte[] key, byte @Nullable [] value, boolean isPacked) {
     long prefix = Prefixes.of(key);
     int chain = chainOf(column, prefix);
     index[2 * count] = prefix;
     index[2 * count + 1] =
         (long) end << Integer.SIZE | (long) heads.getPlain(chain) << COLUMN_BITS | column.ordinal();
-    bytes.putInt(end + KEY_LENGTH, key.length);
+    bytes.putInt(end + KEY_LENGTH, isPacked ? key.length | PACKED : key.length);
     bytes.putInt(end + VALUE_LENGTH, value == null ? -1 : value.length);
     bytes.put(end + HEADER_BYTES, key);
     end += HEADER_BYTES + key.length;
@@ -115,12 +117,19 @@ final class ChangeLog implements AutoCloseable {
     return key;
   }
 
-  int valueBytes(int change) {
-    return bytes.getInt(offset(change) + VALUE_LENGTH);
+  boolean isPacked(int change) {
+    return (bytes.getInt(offset(change) + KEY_LENGTH) & PACKED) != 0;
   }
 
+  /** Unpacked. Packed content begins with that length. */
+  int valueBytes(int change) {
+    return bytes.getInt(
+        offset(change) + (isPacked(change) ? HEADER_BYTES + keyLength(change) : VALUE_LENGTH));
+  }
+
+  /** As it was appended. */
   byte[] value(int change) {
-    byte[] value = new byte[valueBytes(change)];
+    byte[] value = new byte[bytes.getInt(offset(change) + VALUE_LENGTH)];
     bytes.get(offset(change) + HEADER_BYTES + keyLength(change), value);
     return value;
   }
@@ -207,7 +216,7 @@ final class ChangeLog implements AutoCloseable {
   }
 
   private int keyLength(int change) {
-    return bytes.getInt(offset(change) + KEY_LENGTH);
+    return bytes.getInt(offset(change) + KEY_LENGTH) & ~PACKED;
   }
 
   private int chainOf(Column column, long prefix) {

@@ -166,7 +166,7 @@ final class DiskColumns implements AutoCloseable {
     Interval deleted = null;
     for (byte[] key = content.key; key != null; content.next(), key = content.key) {
       if (!content.isDeletion()) {
-        writer.addContent(key, content.value());
+        writer.addContent(key, content);
       } else if (places.mayHave(key)) {
         writer.places.add(key, null);
         deleted = new Interval(deleted == null ? key : deleted.from(), Interval.after(key));

@@ -2,6 +2,7 @@ package org.branchgraph.storage;
 
 import static java.util.Arrays.compareUnsigned;
 
+import org.branchgraph.core.store.PackedContent;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -82,6 +83,7 @@ final class Memtable extends Shared {
       bytes +=
           switch (change) {
             case Batch.Put put -> ChangeLog.HEADER_BYTES + put.key().length + put.value().length;
+            case Batch.PutPacked put -> ChangeLog.HEADER_BYTES + put.key().length + put.packed().length;
             case Batch.Delete delete -> ChangeLog.HEADER_BYTES + delete.key().length;
             case Batch.Clear _ -> 0;
           };
@@ -102,8 +104,9 @@ final class Memtable extends Shared {
     int cleared = extent.clears();
     for (Batch.Change change : batch.changes()) {
       switch (change) {
-        case Batch.Put put -> log.append(put.column(), put.key(), put.value());
-        case Batch.Delete delete -> log.append(delete.column(), delete.key(), null);
+        case Batch.Put put -> log.append(put.column(), put.key(), put.value(), false);
+        case Batch.PutPacked put -> log.append(Column.CONTENT, put.key(), put.packed(), true);
+        case Batch.Delete delete -> log.append(delete.column(), delete.key(), null, false);
         case Batch.Clear(KeyRange range) -> {
           if (!Interval.of(range).isEmpty()) {
             clears.add(new Cleared(range.column(), Interval.of(range), log.count()));
@@ -268,7 +271,13 @@ final class Memtable extends Shared {
 
     @Override
     byte[] value() {
-      return log.value(sorted[at]);
+      byte[] value = log.value(sorted[at]);
+      return log.isPacked(sorted[at]) ? PackedContent.unpack(value) : value;
+    }
+
+    @Override
+    byte[] packedValue() {
+      return log.isPacked(sorted[at]) ? log.value(sorted[at]) : super.packedValue();
     }
 
     @Override

@@ -37,20 +37,21 @@ record NewFiles(List<FileEntry> records, List<FileEntry> places, List<FileEntry>
       folder = columns.packs.series.folder;
     }
 
-    void addContent(byte[] key, byte[] content) throws IOException {
-      places.add(
-          key,
-          content.length < Tuning.BLOB_BYTES_MIN
-              ? Place.inline(content)
-              : packs.add(key, PackedContent.pack(content)).encode());
+    /** The content that the source is at. */
+    void addContent(byte[] key, SortedSource source) throws IOException {
+      if (source.valueBytes() < Tuning.BLOB_BYTES_MIN) {
+        places.add(key, Place.inline(source.value()));
+      } else {
+        addPackedContent(key, source.packedValue());
+      }
     }
 
     void addPackedContent(byte[] key, byte[] packed) throws IOException {
-      if (PackedContent.contentBytes(packed) < Tuning.BLOB_BYTES_MIN) {
-        addContent(key, PackedContent.unpack(packed));
-      } else {
-        places.add(key, packs.add(key, packed).encode());
-      }
+      places.add(
+          key,
+          PackedContent.contentBytes(packed) < Tuning.BLOB_BYTES_MIN
+              ? Place.inline(PackedContent.unpack(packed))
+              : packs.add(key, packed).encode());
     }
 
     NewFiles finish() throws IOException {

@@ -105,6 +105,7 @@ final class StoredParcels implements Parcels {
     for (Batch.Change change : batch.changes()) {
       switch (change) {
         case Batch.Put put -> requireMeta(put.column());
+        case Batch.PutPacked _ -> requireMeta(Column.CONTENT);
         case Batch.Delete delete -> requireMeta(delete.column());
         case Batch.Clear clear -> cleared.add(clear.range());
       }
@@ -113,6 +114,7 @@ final class StoredParcels implements Parcels {
       for (Batch.Change change : batch.changes()) {
         switch (change) {
           case Batch.Put put -> changes.put(put.column(), put.key(), put.value());
+          case Batch.PutPacked _ -> {}
           case Batch.Delete delete -> changes.delete(delete.column(), delete.key());
           case Batch.Clear(KeyRange range) -> {
             if (range.column() != Column.GRAPH && !Interval.of(range).isEmpty()) {

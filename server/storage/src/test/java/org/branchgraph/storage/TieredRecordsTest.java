@@ -360,7 +360,7 @@ class TieredRecordsTest {
     for (Batch.Change change : batch.changes()) {
       switch (change) {
         case Batch.Put put when put.column() == Column.GRAPH -> records.put(put.key(), put.value());
-        case Batch.Put _ -> {}
+        case Batch.Put _, Batch.PutPacked _ -> {}
         case Batch.Delete delete -> records.remove(delete.key());
         case Batch.Clear(KeyRange range) -> records.subMap(range.from(), range.to()).clear();
       }

@@ -12,6 +12,9 @@ public final class Batch {
   /** Sets a key. */
   public record Put(Column column, byte[] key, byte[] value) implements Change {}
 
+  /** Sets a key of {@link Column#CONTENT}, to what a {@link PackedContent} holds. */
+  public record PutPacked(byte[] key, byte[] packed) implements Change {}
+
   /** Removes a key. */
   public record Delete(Column column, byte[] key) implements Change {}
 
@@ -22,6 +25,11 @@ public final class Batch {
 
   public void put(Column column, byte[] key, byte[] value) {
     changes.add(new Put(column, key, value));
+  }
+
+  /** Spares the store the compression. */
+  public void putPacked(byte[] key, byte[] packed) {
+    changes.add(new PutPacked(key, packed));
   }
 
   public void delete(Column column, byte[] key) {

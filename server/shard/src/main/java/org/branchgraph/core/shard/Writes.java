@@ -1,5 +1,7 @@
 package org.branchgraph.core.shard;
 
+import org.branchgraph.core.store.PackedContent;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,12 +18,33 @@ import org.branchgraph.core.graph.Version;
  * @param contents the keys and contents of the records that have any, which are too large to copy
  */
 public record Writes(ByteString records, List<Version> contents) {
+  private static final int PACKED_CONTENT_BYTES_MIN = 512;
+
   /** Puts the versions into the request. Safe on a worker. */
   public static CommitRequest.Builder pack(
       Collection<Version> versions, CommitRequest.Builder into) {
     Writes packed = of(versions);
     into.setRecords(packed.records).setRecordCount(versions.size());
     return packed.contents.isEmpty() ? into : into.addAllContents(packed.contents);
+  }
+
+  /**
+   * Compresses the request's contents, so that neither the network nor the log carries them whole,
+   * and no replica has to. Only from {@code ClusterVersion.SINCE_0_6_0} on. Safe on a worker.
+   */
+  public static CommitRequest.Builder packContents(CommitRequest.Builder request) {
+    for (int i = 0; i < request.getContentsCount(); i++) {
+      Version plain = request.getContents(i);
+      if (plain.getContent().size() >= PACKED_CONTENT_BYTES_MIN) {
+        byte[] packed = PackedContent.pack(plain.getContent().toByteArray());
+        request.setContents(
+            i,
+            plain.toBuilder()
+                .setContent(UnsafeByteOperations.unsafeWrap(packed))
+                .setContentIsPacked(true));
+      }
+    }
+    return request;
   }
 
   /** The request without what it writes, reads and checks. */

@@ -1,5 +1,6 @@
 package org.branchgraph.sim.world;
 
+import org.branchgraph.core.store.PackedContent;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.lang.foreign.Arena;
@@ -53,6 +54,7 @@ public final class SimStore implements Store {
   private Room room = Room.ENDLESS;
   private @Nullable RealStore real;
   private long batches;
+  private long sizeFactor = 1;
   private boolean usesPacks;
   private final SimParcels parcels = new SimParcels(this);
 
@@ -155,6 +157,10 @@ public final class SimStore implements Store {
       switch (change) {
         case Batch.Put(Column column, byte[] key, byte[] value) ->
             next[column.ordinal()] = Treap.put(next[column.ordinal()], key.clone(), value.clone());
+        case Batch.PutPacked(byte[] key, byte[] packed) -> {
+          int column = Column.CONTENT.ordinal();
+          next[column] = Treap.put(next[column], key.clone(), PackedContent.unpack(packed));
+        }
         case Batch.Delete(Column column, byte[] key) ->
             clear(next, new KeyRange(column, key, Arrays.copyOf(key, key.length + 1)));
         case Batch.Clear(KeyRange range) -> clear(next, range);
@@ -256,7 +262,12 @@ public final class SimStore implements Store {
   @Override
   public long approximateBytes(KeyRange range) {
     Treap tree = current[range.column().ordinal()];
-    return Treap.bytesBelow(tree, range.to()) - Treap.bytesBelow(tree, range.from());
+    return sizeFactor * (Treap.bytesBelow(tree, range.to()) - Treap.bytesBelow(tree, range.from()));
+  }
+
+  /** Has it report its ranges so many times as large as they are. */
+  public void setSizeFactor(long factor) {
+    sizeFactor = factor;
   }
 
   public void setFreeBytes(long bytes) {

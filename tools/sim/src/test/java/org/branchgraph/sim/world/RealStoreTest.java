@@ -2,6 +2,7 @@ package org.branchgraph.sim.world;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.branchgraph.core.store.PackedContent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -120,7 +121,12 @@ class RealStoreTest {
         byte[] value = new byte[world.random().nextInt(100)];
         world.random().nextBytes(value);
         boolean isLarge = column == Column.CONTENT && world.chance(0.7);
-        batch.put(column, key, isLarge ? Arrays.copyOf(value, 600) : value);
+        value = isLarge ? Arrays.copyOf(value, 600) : value;
+        if (column == Column.CONTENT && world.chance(0.5)) {
+          batch.putPacked(key, PackedContent.pack(value));
+        } else {
+          batch.put(column, key, value);
+        }
       }
     }
     return batch;

@@ -19,6 +19,9 @@ final class Attendance {
 
   private static final long FIRST_START_MILLIS = 5000;
 
+  private static final double BYTES_COPIED_IN_A_MINUTE = 24e9;
+  private static final int PATIENCE_FACTOR_MAX = 10;
+
   private final Lane lane;
   private final Map<String, Long> silentSinceNanos = new HashMap<>();
   private final Set<String> heard = new HashSet<>();
@@ -43,11 +46,22 @@ final class Attendance {
         silentSinceNanos.putIfAbsent(node.getAddress(), lane.nanos());
       }
       long patience =
-          census.isRetired(node) ? RETIRED_SILENCE_MILLIS : census.rules.getAbsentAfterMillis();
+          census.isRetired(node) ? RETIRED_SILENCE_MILLIS : patienceMillis(census, node);
       if (node.getAbsent() ? answered : silentMillis(node.getAddress()) >= patience) {
         plan.setAbsent(node, !answered);
       }
     }
+  }
+
+  /**
+   * Giving up on a node costs a copy of all its data. Waiting about as long as that takes spares the
+   * copy after a reboot, and at most doubles the time for which its shards lack a replica.
+   */
+  private static long patienceMillis(Census census, NodeRow node) {
+    double bytes = census.groupsOn(node).stream().mapToLong(Census.Group::bytes).sum();
+    return (long)
+        (census.rules.getAbsentAfterMillis()
+            * Math.clamp(bytes / BYTES_COPIED_IN_A_MINUTE, 1, PATIENCE_FACTOR_MAX));
   }
 
   /** It has missed two surveys; or more, if it may be starting for the first time. */

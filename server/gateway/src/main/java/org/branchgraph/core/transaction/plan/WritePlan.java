@@ -170,11 +170,11 @@ public final class WritePlan {
     propsDependedOn = props;
   }
 
-  public void addTo(CommitRequest.Builder request, RecordSource inherited) {
+  public void addTo(CommitRequest.Builder request, RecordSource inherited, boolean mayPackContent) {
     if (operations != null) {
       request.addAllOperations(operations.build(inherited));
     }
-    writes.addTo(request, work);
+    writes.addTo(request, mayPackContent, work);
   }
 
   Collection<Subject> subjects() {

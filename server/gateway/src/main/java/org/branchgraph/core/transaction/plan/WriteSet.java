@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The records that a plan writes, and how the stored ones look beneath them. */
 public final class WriteSet {
+  /** More content than this is left for the replicas to compress, to spare the heap a copy. */
+  private static final long PACKED_CONTENT_BYTES_MAX = 8 << 20;
+
   private final NavigableMap<ByteString, Version> writes = new TreeMap<>(Spans.ORDER);
 
   /** For a preview: each key's writes, by the number of steps that came before them. */
@@ -36,6 +39,7 @@ public final class WriteSet {
 
   private int stepsDone;
   private long packedBytes;
+  private long contentBytes;
 
   /** Each with the number of steps that came before its delete. */
   private final Map<String, Integer> cleared = new LinkedHashMap<>();
@@ -60,6 +64,7 @@ public final class WriteSet {
     }
     Version replaced = writes.put(version.getKey(), version);
     packedBytes += packedBytes(version) - (replaced == null ? 0 : packedBytes(replaced));
+    contentBytes += version.getContent().size() - (replaced == null ? 0 : replaced.getContent().size());
     return replaced;
   }
 
@@ -83,11 +88,15 @@ public final class WriteSet {
     return !cleared.isEmpty();
   }
 
-  void addTo(CommitRequest.Builder request, Work work) {
+  void addTo(CommitRequest.Builder request, boolean mayPackContent, Work work) {
     work.take(packedBytes);
     work.compute(
         packedBytes + (long) Weights.ENTRY * writes.size(),
         () -> Writes.pack(writes.values(), request));
+    if (mayPackContent && contentBytes > 0 && contentBytes <= PACKED_CONTENT_BYTES_MAX) {
+      work.take(contentBytes);
+      work.compute(contentBytes, () -> Writes.packContents(request));
+    }
   }
 
   List<ByteString> liveKeys(Span span) {

@@ -202,6 +202,7 @@ public final class ReplicaRows {
             }
           }
         }
+        case Batch.PutPacked _ -> {}
         case Batch.Delete(Column column, byte[] key) -> {
           LayerRows rows = column == Column.GRAPH ? kept(Keys.layer(key)) : null;
           if (rows != null) {

@@ -312,7 +312,11 @@ public final class ShardState {
       for (int i = 0; i < commit.getContentsCount(); i++) {
         Version content = commit.getContents(i);
         byte[] key = Keys.stored(layer, content.getKey(), stamp);
-        batch.put(Column.CONTENT, key, content.getContent().toByteArray());
+        if (content.getContentIsPacked()) {
+          batch.putPacked(key, content.getContent().toByteArray());
+        } else {
+          batch.put(Column.CONTENT, key, content.getContent().toByteArray());
+        }
       }
     }
 
