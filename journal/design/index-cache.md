@@ -1,7 +1,5 @@
 # Indexes that the kernel cannot take back
 
-**This design is not in the product yet.** It has not been tried against damage and repair on real processes, in a timed night or by an independent tester. Its code is in the history, as 00ec31c7 and 036ce8cd.
-
 **Problem.** The tables' indexes and filters were mapped. With them paged out every 50 ms, three nodes' lanes took 1,515 major faults in 20 s, and the edit p99 went from 20 to 56 ms.
 A table trusted one look at the kernel for 200 ms. A fault also reads megabytes around the page, and one on a worker holds up the next safepoint, and so the lanes.
 

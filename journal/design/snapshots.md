@@ -1,6 +1,6 @@
 # Snapshots: spool first, load afterwards
 
-> Spooling remains. "The library" in the first sections is SOFAJRaft, which [a consensus of our own](consensus.md) has replaced.
+> Only a group's meta rows are still spooled: see [content-packs](content-packs.md). "The library" in the first sections is SOFAJRaft, which [a consensus of our own](consensus.md) has replaced.
 
 ## The problem
 

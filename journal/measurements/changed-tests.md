@@ -702,3 +702,7 @@ The verdicts are those of a model that wrote none of these changes. That on `Rou
 
 The reader made one change of its own: `UnlistedSplitTest` asks a fixed node for its split, since a new case keeps another node from the catalog.
 | `BatchingTest`, the test of a patient read | Reads are [no longer held](../design/short-waits.md). In the same scene it now demands that one takes at most 1 ms more than a waiting client's, also while the disks are stuck |
+| `BackPressureTest`, the test that upkeep takes a quarter of a busy store's time | Deleted with that rule. The [pacer](../design/pacer.md) sets the share now, and `PacerTest` checks it |
+| `CopiesWithoutRoomTest.aNodeStartsThoughItHasNoRoomToFinishLoadingACopy` | The old case runs unchanged at cluster version 3. A second demands that a copy which came [as a parcel](../design/content-packs.md) is kept, since it needs no more room |
+| `FullDiskTest.aCommitLargerThanTheRoomThatIsLeftIsRefused` | Its MiB of content is random, where it was zeros. Those are now compressed before the log, and fit |
+| `ScrubTest`, `CollectionTest`, `ContentSizesTest`, `OldStoreTest`, `DataFolderTest` | They name `.pack` for `.blob`, a table by its new number, and format 7 as the unknown one. `ScrubberTest` runs on both kinds of file |

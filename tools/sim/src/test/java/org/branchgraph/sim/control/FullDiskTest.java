@@ -162,7 +162,9 @@ class FullDiskTest {
           SimCluster cluster = SimCluster.start(world, SPEC);
           SimBranch main = cluster.client().branch("main");
           setFree(cluster, cluster.nodes(), 101);
-          ByteString content = ByteString.copyFrom(new byte[1 << 20]);
+          byte[] noise = new byte[1 << 20];
+          world.random().nextBytes(noise);
+          ByteString content = ByteString.copyFrom(noise);
           assertRefused(
               UNAVAILABLE, () -> main.write(tx -> tx.create("e", "T", Map.of(), content)));
           create(main, "e", 1);
