@@ -1,0 +1,63 @@
+# Content in packs, and snapshots in parcels
+
+## The problem
+
+RocksDB kept content in blob files, each of which mixed all shards of a node, and it can only empty the oldest of them. One write to `main` for 400 of a fork's kept every file alive.
+Freeing 670 MB of deleted forks' content then rewrote 1,333 MB of `main`'s. A node of the real size would rewrite 150 GB about weekly.
+
+A snapshot was decompressed by its sender, spooled, read again, and put through the write buffer row by row, where RocksDB compressed it again. A node refilled at 93 to 130 MB/s, and wrote three times what it kept.
+
+## Where content goes
+
+| Option | Verdict |
+| --- | --- |
+| A second family of RocksDB for forks | A restored `main` has another layer, and a shard that moves away is still mixed. RocksDB's ingestion makes no blobs, and is not atomic with our list of tiers |
+| Content in the records' tables | No second structure, but each merge of tiers copies it: four to six times over a node's life |
+| One open file for each shard, appended to at each flush | A node with 1,000 shards would sync 1,000 files a flush, and a torn tail needs rules of its own |
+| One file a flush, with holes punched for erased ranges | No rewriting at all, but a hole also hits the hard links of a store that was set aside, and not every file system has them |
+| **Immutable packs, cut at shards, and a second tree of tiers for their places** | It reuses the tables, their merges, their crash rules and the scrubber |
+
+I first took the cut by shard for the cure. The cure is being able to choose the deadest file and to move only its live content; that alone makes the cost proportional to what is freed.
+The cut only brings it to nothing. So small writes may share a pack, and a flush makes at most 256 files however many shards it touches.
+
+## Knowing what is alive
+
+| Option | Verdict |
+| --- | --- |
+| Counters, kept up by merges of the places, as RocksDB and Pebble do | A range that is cut from a tier is never read, so its references are never counted down |
+| Keys in the pack, looked up one by one | Five microseconds a content, again for each fork that is erased from a shared pack |
+| **Count the places** | One scan of about 40 bytes a content, over the keys of the packs that may have lost some. Nothing is stored, so nothing can drift |
+
+Only new packs get new places. So a pack that no place names at one moment is dead for good, and the count needs no lock. After a start all packs count as doubtful, which also finds what a crash made the node forget.
+A content that is overwritten under the same key raises no doubt, and is found by the next count of its pack. Only a repeated piece of a sync does that.
+
+Moved content enters as a new tier. Each place is checked once more under the lock that the write buffer takes, so a deletion meanwhile stays one. The bytes are copied unchecked, with their checksums, so damage stays damage.
+Packs are opened on demand, since there can be tens of thousands. So a cursor cannot hold its files as it does its tables; it holds a generation, and a pack is deleted once all earlier generations have ended.
+
+## The upgrade
+
+Old content is not moved. A blob file is freed only with its last value, so a move in key order would need room for a second copy. It stays under the places, and reads and deletions go to both until RocksDB has none.
+New forks then no longer mix with it, which was the harm. Packs begin with cluster version 4, and the folder says format 6 before the first one is written.
+
+## Compression before the log
+
+The gateway compresses a commit's contents, and those bytes go through the network, the log and the write buffer into each replica's pack. Over 8 MiB a commit is left to the replicas, so that the heap's limits for large commits stay as they were.
+Zstandard at level 1 replaces LZ4, since the project had it already. A content has a table of its 64 KiB blocks, so a range can be read alone. No call asks for a range yet, and so no code does that.
+
+## Snapshots
+
+The plan was to send files. But a table holds all shards of a node, the tiers hold dead versions, and the write buffer holds the newest, so the sender would have to write new files first.
+**So sorted rows travel, and the receiver appends them to files of its own**, a *parcel*. Content is copied as it lies in the pack. The sender writes nothing, the receiver each byte once, and the protocol and its traps are as they were.
+
+The store adopts a parcel in one write of RocksDB, together with a batch. A row remembers the adoption, so that a load which is repeated after a crash neither clears the rows nor misses them.
+Reading that design for holes showed one: the repair of a damaged store erases a replica's rows and would have left that row, and the repeated load would then have made a replica without records. So `Salvage` discards all parcels, and a load without its parcel fetches the state again.
+
+The group's meta rows are still spooled and written one by one. A shard's journal can take gigabytes, which is too much for one write of RocksDB.
+
+Each shard is still sent by its leader alone. Two replicas are never at the same entry, so they cannot share one snapshot, and a follower's log does not wait for the receiver. A node's shards come from both survivors as far as both lead some.
+
+## How long to wait for a silent node
+
+Giving a node up after 60 s copies 150 GB for a reboot, and as much again to even things out. It is the problem of renting or buying: wait as long as the copy takes, and the time without a third replica is at most twice the least possible.
+So `absent_after_millis` counts once for each 24 GB, a minute at 400 MB/s, and at most ten times. Small nodes wait as before.
+
