@@ -1,6 +1,5 @@
 package org.branchgraph.raft;
 
-import org.branchgraph.core.store.PackedContent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -13,6 +12,7 @@ import org.branchgraph.core.store.ByteCache;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.PackedContent;
 import org.branchgraph.core.store.Store;
 
 /** A store that loses exactly what was not flushed. */
@@ -98,7 +98,8 @@ final class MemoryStore implements Store {
       for (Batch.Change change : batch.changes()) {
         switch (change) {
           case Batch.Put put -> live.get(put.column()).put(put.key(), put.value());
-          case Batch.PutPacked put -> live.get(Column.CONTENT).put(put.key(), PackedContent.unpack(put.packed()));
+          case Batch.PutPacked put ->
+              live.get(Column.CONTENT).put(put.key(), PackedContent.unpack(put.packed()));
           case Batch.Delete delete -> live.get(delete.column()).remove(delete.key());
           case Batch.Clear clear -> rowsOf(clear.range()).clear();
         }

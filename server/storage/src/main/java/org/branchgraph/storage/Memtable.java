@@ -2,7 +2,6 @@ package org.branchgraph.storage;
 
 import static java.util.Arrays.compareUnsigned;
 
-import org.branchgraph.core.store.PackedContent;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -18,6 +17,7 @@ import java.util.function.Consumer;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.PackedContent;
 
 /**
  * Recent batches in a {@link ChangeLog}. A write only appends, and a read of one position follows a
@@ -83,7 +83,8 @@ final class Memtable extends Shared {
       bytes +=
           switch (change) {
             case Batch.Put put -> ChangeLog.HEADER_BYTES + put.key().length + put.value().length;
-            case Batch.PutPacked put -> ChangeLog.HEADER_BYTES + put.key().length + put.packed().length;
+            case Batch.PutPacked put ->
+                ChangeLog.HEADER_BYTES + put.key().length + put.packed().length;
             case Batch.Delete delete -> ChangeLog.HEADER_BYTES + delete.key().length;
             case Batch.Clear _ -> 0;
           };

@@ -2,10 +2,10 @@ package org.branchgraph.core.transaction;
 
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
-import org.branchgraph.core.catalog.ClusterVersion;
 import com.google.common.primitives.Longs;
 import java.util.List;
 import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
@@ -195,7 +195,10 @@ final class CommitPlanner implements AutoCloseable {
     CommitRequest.Builder request = shell.toBuilder();
     // First, since it may read and write.
     Checks.add(request, plan, layers, inherited, nearLimit, work);
-    plan.addTo(request, inherited, ClusterVersion.isInForce(ClusterVersion.SINCE_0_6_0, layers.catalog().view()));
+    plan.addTo(
+        request,
+        inherited,
+        ClusterVersion.isInForce(ClusterVersion.SINCE_0_6_0, layers.catalog().view()));
     request.setAfter(Longs.max(shell.getAfter(), snapshot.stamp(), basis.stamp()));
     basis.addTo(request);
     if (snapshot instanceof StrongSnapshot strong && strong.stamp() != 0) {

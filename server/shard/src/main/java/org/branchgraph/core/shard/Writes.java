@@ -1,14 +1,14 @@
 package org.branchgraph.core.shard;
 
-import org.branchgraph.core.store.PackedContent;
-import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.store.PackedContent;
 
 /**
  * What a commit writes, packed once. The same bytes are in the request, the read and write set and

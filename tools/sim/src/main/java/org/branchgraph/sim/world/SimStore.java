@@ -1,6 +1,5 @@
 package org.branchgraph.sim.world;
 
-import org.branchgraph.core.store.PackedContent;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.lang.foreign.Arena;
@@ -19,6 +18,7 @@ import org.branchgraph.core.store.CacheMiss;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.PackedContent;
 import org.branchgraph.core.store.Parcels;
 import org.branchgraph.core.store.Room;
 import org.branchgraph.core.store.Store;

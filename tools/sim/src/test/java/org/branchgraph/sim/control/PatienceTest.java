@@ -15,8 +15,7 @@ class PatienceTest {
       SimSpec.of(4)
           .withShards(1, 1)
           .withRules(
-              rules ->
-                  rules.setAbsentAfterMillis(4000).setBalance(false).setSplitBytes(1L << 60));
+              rules -> rules.setAbsentAfterMillis(4000).setBalance(false).setSplitBytes(1L << 60));
 
   @ParameterizedTest
   @CsvSource({"1, 4000, 20000", "1000000000, 40000, 56000"})

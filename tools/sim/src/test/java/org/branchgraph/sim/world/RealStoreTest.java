@@ -2,7 +2,6 @@ package org.branchgraph.sim.world;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.branchgraph.core.store.PackedContent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -13,6 +12,7 @@ import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.PackedContent;
 import org.branchgraph.core.store.Parcels;
 import org.branchgraph.sim.Seeds;
 import org.junit.jupiter.api.Test;

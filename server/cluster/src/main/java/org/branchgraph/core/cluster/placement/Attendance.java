@@ -54,8 +54,8 @@ final class Attendance {
   }
 
   /**
-   * Giving up on a node costs a copy of all its data. Waiting about as long as that takes spares the
-   * copy after a reboot, and at most doubles the time for which its shards lack a replica.
+   * Giving up on a node costs a copy of all its data. Waiting about as long as that takes spares
+   * the copy after a reboot, and at most doubles the time for which its shards lack a replica.
    */
   private static long patienceMillis(Census census, NodeRow node) {
     double bytes = census.groupsOn(node).stream().mapToLong(Census.Group::bytes).sum();

@@ -64,7 +64,8 @@ public final class WriteSet {
     }
     Version replaced = writes.put(version.getKey(), version);
     packedBytes += packedBytes(version) - (replaced == null ? 0 : packedBytes(replaced));
-    contentBytes += version.getContent().size() - (replaced == null ? 0 : replaced.getContent().size());
+    contentBytes +=
+        version.getContent().size() - (replaced == null ? 0 : replaced.getContent().size());
     return replaced;
   }
 
