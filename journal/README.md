@@ -49,6 +49,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [thin-sockets](design/thin-sockets.md) | Sockets between nodes without a pipeline |
 | [compiler](design/compiler.md) | What the JIT compiler costs a small node |
 | [cold-nodes](design/cold-nodes.md) | Warming a new JVM before it leads busy shards |
+| [image-before-the-night](design/image-before-the-night.md) | Preparing an image, its keeper's successor, late holders, and a roster with gaps |
 | [depth-first-image](design/depth-first-image.md) | Keeping a walk within few parts |
 | [in-place](design/in-place.md) | Rows in place, flat entries and less merging |
 

@@ -13,8 +13,8 @@ final class Lateness {
   /** Each call moves the median's estimate by one part in so many. */
   private static final int MEDIAN_STEPS = 8;
 
-  /** If more of the holders are silent at once, the shards would not do better. */
-  private static final int HOLDERS_PER_STALL = 10;
+  /** If over one holder in so many is silent, the shards would not do better. */
+  private static final int HOLDERS_PER_STALL = 4;
 
   /** Of each holder's calls. Unlike their mean, it is hardly moved by a stall. */
   private final Object2LongOpenHashMap<String> medianNanos = new Object2LongOpenHashMap<>();
