@@ -30,7 +30,7 @@ Each node scans twice in that time, for entities and for links, and the sample a
 With 8 nodes, a commit made 0.63 remote reads in the first 15 s, against 0.82 in the first 25 s before. The first second's p99 was 0.6 s against 0.7, so **on a small cluster the cold start is the compilers', and not the image's.**
 This has not run on more than 12 nodes. There the keeper's 1,000 handshakes and the slowest machine will set the time, so a holder that is being filled now gets 12 s of patience.
 
-Builds that misses have earned, and repairs under load, now also run on all leaders, each within its [share for background work](pacer.md).
+Builds that misses have earned, and repairs under load, now also run on all leaders, each within its share for background work.
 
 ## Outlasting the keeper
 
@@ -55,7 +55,8 @@ A hedge came after 16 to 24 ms, or four times the mean, which each stall raised.
 | Tried, in the simulation | Result |
 | --- | --- |
 | 8 ms or twice the median of all holders; further reads of a late holder go straight to the shards, from the same budget | A paused holder used the budget up, and reads then waited 300 ms. A holder that was always 10 ms away lost a fifth of all reads to the shards |
-| **A median for each holder. Going round a silent holder is free, while at most a quarter are silent** | A stall of 250 ms costs the first read at most 12 ms, and the others nothing. With all holders 10 to 100 ms late, the shards get under a fifth as many calls, beyond the first 150 |
+| A median for each holder, and going round a holder is free from a late call until its next answer | With all holders 10 to 100 ms late, the shards got up to 27% of the reads |
+| **The same, but only if it has answered nothing since that call was sent, and at most a quarter are so silent** | A stall of 250 ms costs the first read at most 12 ms, and the others nothing. With all holders 10 to 100 ms late, the shards get under a fifth of the reads |
 | A second holder for each part | Not built. It takes 45 more nodes, and either halves each holder's calls, so that it wakes for more of them, or is as cold as a replica |
 
 A quarter, since on 1,000 nodes a third of the machines stalled several times a second. A timer that itself fires late looks once more before it hedges, as the answer is then probably in the socket.

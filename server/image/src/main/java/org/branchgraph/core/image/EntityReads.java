@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends one lane's reads of inherited entities to the holders of one image. Those that it makes of
  * one part within a turn share a call. Whatever a holder does not answer soon is asked of the
- * shards, as {@link Lateness} allows. Nothing here waits.
+ * shards, as {@link HolderStalls} allows. Nothing here waits.
  */
 final class EntityReads {
   private static final int READS_PER_CALL = 64;
@@ -34,7 +34,7 @@ final class EntityReads {
   private final Router router;
   private final Directory directory;
   private final Hedging budget;
-  private final Lateness lateness = new Lateness();
+  private final HolderStalls stalls = new HolderStalls();
 
   /** By part, the calls that are being gathered. */
   private @Nullable Call[] open = {};
@@ -75,7 +75,7 @@ final class EntityReads {
       return call;
     }
     String holder = layout.getHolders(part);
-    if (!directory.isUsable(holder) || lateness.isStalled(holder, open.length)) {
+    if (!directory.isUsable(holder) || stalls.isStalled(holder, open.length)) {
       return null;
     }
     Call call = new Call(layout, part);
@@ -94,6 +94,7 @@ final class EntityReads {
     private boolean sent;
     private boolean hedged;
     private boolean rechecked;
+    private long sentNanos;
     private long dueNanos;
 
     Call(ImageLayout layout, int part) {
@@ -112,11 +113,11 @@ final class EntityReads {
     void send() {
       sent = true;
       if (!reads.isEmpty()) {
-        long sentNanos = lane.nanos();
+        sentNanos = lane.nanos();
         Promise<BytesValue> reply =
             directory.call(holder, ImageCalls.READ, request.request(), lane.deadline(CALL_MILLIS));
-        reply.onDone(done -> conclude(done, sentNanos));
-        checkIn(lateness.limitMillis(holder));
+        reply.onDone(this::conclude);
+        checkIn(stalls.limitMillis(holder));
       }
     }
 
@@ -139,7 +140,7 @@ final class EntityReads {
         checkIn(1);
         return;
       }
-      lateness.noteLate(holder);
+      stalls.noteLate(holder, sentNanos);
       if (budget.mayHedge()) {
         budget.noteHedge();
         reads.forEach(this::askShards);
@@ -147,8 +148,8 @@ final class EntityReads {
       }
     }
 
-    private void conclude(Promise<BytesValue> reply, long sentNanos) {
-      lateness.noteEnd(holder, lane.nanos() - sentNanos);
+    private void conclude(Promise<BytesValue> reply) {
+      stalls.noteEnd(holder, sentNanos, lane.nanos());
       // After a revival, the cache must not be filled from an image that was made before it.
       if (reply.failure() != null || !directory.isCurrent()) {
         reads.forEach(this::askShards);

@@ -110,7 +110,7 @@ final class ImageMemory {
 
   private void fitCache() {
     long borrowed =
-        Math.max(0, heldBytes + rosterBytes - (leadsForks ? 0 : holderBytes - cacheBytes));
+        rosterBytes + Math.max(0, heldBytes - (leadsForks ? 0 : holderBytes - cacheBytes));
     long left = Math.max(shareBytes, cacheBytes - Math.ceilDiv(borrowed, shareBytes) * shareBytes);
     if (left != cachedBytes) {
       cachedBytes = left;

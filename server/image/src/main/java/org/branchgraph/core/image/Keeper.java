@@ -379,6 +379,9 @@ final class Keeper {
 
   /** The standing image serves meanwhile, if there is room for both. */
   private void build(long stamp, Effort effort) {
+    if (isMostlyLost() && takeOver()) {
+      return;
+    }
     boolean awaited = effort == Effort.FEW_NODES;
     long beganNanos = lane.nanos();
     Sample sample = base.sample(stamp);
@@ -387,8 +390,7 @@ final class Keeper {
       // Gateways read such a layer into their own caches, which are faster than any holder.
       tooSmallUntil = lane.deadline(1000 * REVIEW_SECONDS);
       missed = 0;
-    } else if ((effort != Effort.GENTLE || image != null || isBuildEarned())
-        && !(isMostlyLost() && takeOver())) {
+    } else if (effort != Effort.GENTLE || image != null || isBuildEarned()) {
       KeptImage built = new KeptImage(base, holders, stamp, cut(sample), memory);
       try {
         placeAndFill(built, effort);

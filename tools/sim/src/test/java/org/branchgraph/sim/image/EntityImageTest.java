@@ -155,7 +155,9 @@ class EntityImageTest {
                 .as(id)
                 .isEqualTo(made.contains(id) ? null : ErrorCode.NOT_FOUND);
           }
-          assertThat(river.leaderOf(fork).images().limitBytes()).isEqualTo(ROOM_FOR_A_ROSTER);
+          assertThat(river.cluster.nodes())
+              .filteredOn(node -> node.images().heldBytes() == 0)
+              .allMatch(node -> node.images().limitBytes() == ROOM_FOR_A_ROSTER);
         });
   }
 
@@ -373,24 +375,16 @@ class EntityImageTest {
           River river = River.withRoomForEntities(world, HOUR);
           SimBranch fork = river.settledFork();
           awaitImage(river, fork);
-          int[] calls = {0, 0};
-          world
-              .network()
-              .tap(
-                  (from, to, frame) -> {
-                    boolean ofHolder = Frames.calls(frame, ImageCalls.READ);
-                    calls[0] += ofHolder ? 1 : 0;
-                    calls[1] += Frames.calls(frame, ShardCalls.POINT_READS) ? 1 : 0;
-                    return ofHolder ? world.random().nextInt(10, 100) : 0;
-                  });
+          world.network().tap((from, to, frame) -> Frames.calls(frame, ImageCalls.READ) ? world.random().nextInt(10, 100) : 0);
+          ImageCounts.Kind counts = river.leaderOf(fork).images().counts().entities;
+          long served = counts.served();
+          long missed = counts.missed();
 
           Promise.awaitAll(
-              Stream.generate(() -> world.start(() -> timeReads(river, fork, 100)))
-                  .limit(50)
-                  .toList());
+              Stream.generate(() -> world.start(() -> timeReads(river, fork, 100))).limit(50).toList());
 
-          assertThat(calls[0]).isGreaterThan(1000);
-          assertThat(calls[1]).isLessThan(150 + calls[0] / 5);
+          assertThat(counts.served() - served).isGreaterThan(1000);
+          assertThat(counts.missed() - missed).isLessThan((counts.served() - served) / 4);
         });
   }
 

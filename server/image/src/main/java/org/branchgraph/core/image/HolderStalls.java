@@ -5,7 +5,7 @@ import java.util.HashSet;
 import java.util.Set;
 
 /** Tells one lane a holder that has stalled from one that is far away, and from an overload. */
-final class Lateness {
+final class HolderStalls {
   private static final long LIMIT_NANOS_MIN = 8_000_000;
   private static final int TIMES_THE_MEDIAN = 2;
   private static final long MEDIAN_NANOS_MIN = LIMIT_NANOS_MIN / TIMES_THE_MEDIAN;
@@ -19,10 +19,13 @@ final class Lateness {
   /** Of each holder's calls. Unlike their mean, it is hardly moved by a stall. */
   private final Object2LongOpenHashMap<String> medianNanos = new Object2LongOpenHashMap<>();
 
-  /** Those with a call that is late, and no other that has ended since. */
+  /** When a call to each last ended. */
+  private final Object2LongOpenHashMap<String> endedNanos = new Object2LongOpenHashMap<>();
+
+  /** Those that have ended no call since a late one was sent. An overloaded one keeps answering. */
   private final Set<String> silent = new HashSet<>();
 
-  Lateness() {
+  HolderStalls() {
     medianNanos.defaultReturnValue(MEDIAN_NANOS_MIN);
   }
 
@@ -31,14 +34,17 @@ final class Lateness {
     return Math.ceilDiv(TIMES_THE_MEDIAN * medianNanos.getLong(holder), 1_000_000);
   }
 
-  void noteLate(String holder) {
-    silent.add(holder);
+  void noteLate(String holder, long sentNanos) {
+    if (endedNanos.getOrDefault(holder, sentNanos) <= sentNanos) {
+      silent.add(holder);
+    }
   }
 
-  void noteEnd(String holder, long tookNanos) {
+  void noteEnd(String holder, long sentNanos, long nanos) {
     silent.remove(holder);
+    endedNanos.put(holder, nanos);
     long median = medianNanos.getLong(holder);
-    median += Long.signum(tookNanos - median) * (median / MEDIAN_STEPS);
+    median += Long.signum(nanos - sentNanos - median) * (median / MEDIAN_STEPS);
     medianNanos.put(holder, Math.max(MEDIAN_NANOS_MIN, median));
   }
 
