@@ -706,3 +706,4 @@ The reader made one change of its own: `UnlistedSplitTest` asks a fixed node for
 | `CopiesWithoutRoomTest.aNodeStartsThoughItHasNoRoomToFinishLoadingACopy` | The old case runs unchanged at cluster version 3. A second demands that a copy which came [as a parcel](../design/content-packs.md) is kept, since it needs no more room |
 | `FullDiskTest.aCommitLargerThanTheRoomThatIsLeftIsRefused` | Its MiB of content is random, where it was zeros. Those are now compressed before the log, and fit |
 | `ScrubTest`, `CollectionTest`, `ContentSizesTest`, `OldStoreTest`, `DataFolderTest` | They name `.pack` for `.blob`, a table by its new number, and format 7 as the unknown one. `ScrubberTest` runs on both kinds of file |
+| `EntityImageTest.whenAllHoldersAreLateFewReadsGoToTheShards` | It compared calls to shards with calls to holders, which carry more reads. It now demands that the shards get under a fifth of the reads | Stricter: the code that it had passed on 39 of 40 seeds failed it on 28, and was [changed](../design/image-before-the-night.md#late-holders) |

@@ -1,5 +1,6 @@
 package org.branchgraph.core.image;
 
+import org.branchgraph.core.catalog.HostNoise;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -61,6 +62,7 @@ final class Placement {
             .sorted(
                 leadersLast
                     .thenComparing(node -> members.contains(node.getAddress()))
+                    .thenComparing(node -> HostNoise.grade(catalog, node))
                     .thenComparing(node -> leadersByHost.count(node.getHost()))
                     .thenComparing(rendezvous(subject)))
             .toList();
