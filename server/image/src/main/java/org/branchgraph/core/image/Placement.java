@@ -1,6 +1,5 @@
 package org.branchgraph.core.image;
 
-import org.branchgraph.core.catalog.HostNoise;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -17,6 +16,7 @@ import java.util.stream.Stream;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClusterVersion;
+import org.branchgraph.core.catalog.HostNoise;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
 

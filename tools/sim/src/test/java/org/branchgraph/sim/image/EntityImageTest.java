@@ -34,7 +34,6 @@ import org.branchgraph.core.image.ImageCounts;
 import org.branchgraph.core.image.ImageLayout;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.sim.Nemesis;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimNode;
@@ -375,13 +374,19 @@ class EntityImageTest {
           River river = River.withRoomForEntities(world, HOUR);
           SimBranch fork = river.settledFork();
           awaitImage(river, fork);
-          world.network().tap((from, to, frame) -> Frames.calls(frame, ImageCalls.READ) ? world.random().nextInt(10, 100) : 0);
+          world
+              .network()
+              .tap(
+                  (from, to, frame) ->
+                      Frames.calls(frame, ImageCalls.READ) ? world.random().nextInt(10, 100) : 0);
           ImageCounts.Kind counts = river.leaderOf(fork).images().counts().entities;
           long served = counts.served();
           long missed = counts.missed();
 
           Promise.awaitAll(
-              Stream.generate(() -> world.start(() -> timeReads(river, fork, 100))).limit(50).toList());
+              Stream.generate(() -> world.start(() -> timeReads(river, fork, 100)))
+                  .limit(50)
+                  .toList());
 
           assertThat(counts.served() - served).isGreaterThan(1000);
           assertThat(counts.missed() - missed).isLessThan((counts.served() - served) / 4);
