@@ -24,6 +24,9 @@ abstract class Call {
   /** Whether a slower answer would hold up the caller's next call. */
   boolean hurried;
 
+  /** Whether its caller does nothing else until it has ended. */
+  boolean blocks;
+
   /** Whether it leaves a node that says that it is cut off, once it has waited a moment. */
   boolean leavesIfCutOff;
 

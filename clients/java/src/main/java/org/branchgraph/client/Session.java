@@ -186,8 +186,8 @@ final class Session implements Connection.Listener {
       return;
     }
     boolean few = calls.incrementAndGet() <= BUSY_CALLS && awaitedByLoop.get() == 0;
-    boolean blocks = call.caller.isAboutToBlock();
-    if (few && greeted && blocks && !call.request.hasRollback()) {
+    call.blocks = call.caller.isAboutToBlock();
+    if (few && greeted && call.blocks && !call.request.hasRollback()) {
       call.waiter = Thread.currentThread();
     }
     outbox.add(call);
@@ -245,7 +245,7 @@ final class Session implements Connection.Listener {
   }
 
   private Requests.Builder nextBatch() {
-    var batch = Requests.newBuilder().setPatient(true);
+    var batch = Requests.newBuilder().setPatient(true).setPipelined(true);
     long now = System.nanoTime();
     int bytes = 0;
     for (Call call; bytes < BATCH_BYTES && (call = outbox.poll()) != null; ) {
@@ -275,6 +275,7 @@ final class Session implements Connection.Listener {
       }
       bytes += request.getSerializedSize();
       batch.addRequests(request).setPatient(batch.getPatient() && !call.hurried);
+      batch.setPipelined(batch.getPipelined() && !call.blocks);
     }
     return batch;
   }

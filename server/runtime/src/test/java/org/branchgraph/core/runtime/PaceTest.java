@@ -8,6 +8,7 @@ class PaceTest {
   private long nanos;
   private long idleNanos;
   private double busyShare;
+  private boolean blocked;
   private final Pace pace = new Pace(() -> nanos, () -> idleNanos);
 
   @Test
@@ -29,7 +30,7 @@ class PaceTest {
   void aLaneThatHasFallenQuietAnswersAtOnce() {
     serve(10, 0);
     nanos += 1_000_000_000;
-    pace.noteClient(Pace.Urgency.PATIENT, 1);
+    pace.noteClient(Pace.Urgency.PATIENT, false, 1);
     assertThat(pace.gathers()).isFalse();
   }
 
@@ -58,14 +59,38 @@ class PaceTest {
     }
   }
 
+  @Test
+  void slowReplicationLengthensTheBeatUnlessCallersAreBlocked() {
+    serve(10, 0);
+    replicate(1);
+    pace.noteRound(300_000_000);
+    assertThat(pace.beatMillis()).isEqualTo(4);
+    replicate(5);
+    assertThat(pace.beatMillis()).isEqualTo(8);
+    blocked = true;
+    serve(10, 0);
+    assertThat(pace.beatMillis()).isEqualTo(4);
+    blocked = false;
+    serve(10, 0);
+    assertThat(pace.beatMillis()).isEqualTo(8);
+    replicate(2);
+    assertThat(pace.beatMillis()).isEqualTo(4);
+  }
+
+  private void replicate(long millis) {
+    for (int round = 0; round < 100; round++) {
+      pace.noteRound(millis * 1_000_000);
+    }
+  }
+
   /** So many requests each millisecond, for a quarter of a second. */
   private void serve(int patient, int hurried) {
     for (int millis = 0; millis < 250; millis++) {
       nanos += 1_000_000;
       idleNanos += (long) (1_000_000 * (1 - busyShare));
-      pace.noteClient(Pace.Urgency.PATIENT, patient);
+      pace.noteClient(Pace.Urgency.PATIENT, blocked, patient);
       if (hurried > 0) {
-        pace.noteClient(Pace.Urgency.HURRIED, hurried);
+        pace.noteClient(Pace.Urgency.HURRIED, true, hurried);
       }
     }
   }

@@ -85,7 +85,7 @@ final class Connection {
   }
 
   void post(Request.Builder request) {
-    transmit(Requests.newBuilder().addRequests(request).setPatient(patient).build());
+    transmit(Requests.newBuilder().addRequests(request).setPatient(patient).setPipelined(patient).build());
   }
 
   void close() {

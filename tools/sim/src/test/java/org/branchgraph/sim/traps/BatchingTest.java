@@ -36,6 +36,20 @@ class BatchingTest {
   }
 
   @Test
+  void replicasThatAreFarApartGetFewerAndLargerEntries() {
+    Stage.playOnce(
+        stage -> {
+          stage.world.network().setRoundTripMillis(5);
+          SimBranch main = client(stage, true);
+          offer(stage, main, 1000);
+          long before = entries(stage);
+          offer(stage, main, 1000);
+
+          assertThat(entries(stage) - before).isLessThan(1100 / Pace.BEAT_MILLIS_MAX);
+        });
+  }
+
+  @Test
   void clientsThatWaitForEachCommitKeepTheirRateThoughTheBeatWasOn() {
     Stage.playOnce(
         stage -> {

@@ -124,7 +124,7 @@ public final class Session {
       greet();
     } else {
       Pace.Urgency urgency = requests.getPatient() ? Pace.Urgency.PATIENT : Pace.Urgency.HURRIED;
-      lane.pace().noteClient(urgency, requests.getRequestsCount());
+      lane.pace().noteClient(urgency, !requests.getPipelined(), requests.getRequestsCount());
     }
     for (int i = 0; i < requests.getRequestsCount(); i++) {
       Request request = requests.getRequests(i);
