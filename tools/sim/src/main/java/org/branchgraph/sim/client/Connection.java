@@ -85,7 +85,12 @@ final class Connection {
   }
 
   void post(Request.Builder request) {
-    transmit(Requests.newBuilder().addRequests(request).setPatient(patient).setPipelined(patient).build());
+    transmit(
+        Requests.newBuilder()
+            .addRequests(request)
+            .setPatient(patient)
+            .setPipelined(patient)
+            .build());
   }
 
   void close() {
