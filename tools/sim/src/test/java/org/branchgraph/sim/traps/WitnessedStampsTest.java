@@ -1,5 +1,6 @@
 package org.branchgraph.sim.traps;
 
+import org.branchgraph.core.shard.ShardCalls;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.client.ClientError.codeOf;
 import static org.branchgraph.sim.traps.WideMain.IDS;
@@ -153,6 +154,43 @@ class WitnessedStampsTest {
           }
           world.sleep(1000);
           assertThat(wide.awaitWitnesses()).hasSize(5).doesNotContain(lost);
+        });
+  }
+
+  @Test
+  void stampsAreConfirmedThroughoutTheLossOfAWitnessAndOfAShard() {
+    Seeds.run(
+        1,
+        world -> {
+          WideMain wide = new WideMain(world, 8, 18);
+          int lost = wide.shardOf(apartFrom(wide, READ));
+          wide.awaitWitnesses().getLast().crash();
+          world.sleep(2000);
+          wide.cluster.nodes().forEach(node -> wide.cluster.replication().hold(lost, node.address()));
+          for (int second = 0; second < 30; second++) {
+            assertThat(look(wide.main, READ)).isPositive();
+            world.sleep(1000);
+          }
+        });
+  }
+
+  @Test
+  void theFirstLookOutlastsALeaderThatIsSlow() {
+    Seeds.run(
+        2,
+        world -> {
+          WideMain wide = new WideMain(world, 6, 18);
+          int slow = wide.shardOf(apartFrom(wide, READ));
+          SimNode leader = wide.cluster.leaderOf(slow);
+          SimBranch main = wide.via(world.pick(others(wide, List.of(leader))));
+          world
+              .network()
+              .tap(
+                  (from, to, frame) ->
+                      Frames.calls(frame, ShardCalls.LEADER_STATUS) && Frames.slot(frame) == slow
+                          ? Tap.DROP
+                          : 0);
+          assertThat(look(main, READ)).isPositive();
         });
   }
 

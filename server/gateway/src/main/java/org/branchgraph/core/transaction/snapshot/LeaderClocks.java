@@ -32,6 +32,8 @@ public final class LeaderClocks {
   /** While a question to it is open, a shard holds up no further round. */
   private static final long QUESTION_MILLIS = 10_000;
 
+  private static final long SLOW_MILLIS = 5000;
+  private static final long PAUSE_MILLIS = 200;
   private static final int UNBUNDLED_MAX = 64;
   private static final StatusRequest QUESTION = StatusRequest.newBuilder().setConfirm(true).build();
 
@@ -44,6 +46,7 @@ public final class LeaderClocks {
   private final MarkReader witnesses;
   private final Bundles bundles;
   private final Map<Integer, Batcher<Done, Reading>> rounds = new HashMap<>();
+  private final Map<Integer, Deadline> troubledUntil = new HashMap<>();
   private final Set<Integer> overdue = new HashSet<>();
 
   public LeaderClocks(Router router, MarkReader witnesses) {
@@ -54,6 +57,42 @@ public final class LeaderClocks {
 
   /** Asks at once. The result waits for the answers. */
   Supplier<Reading> read(int layer, Deadline deadline) {
+    Supplier<Reading> first = join(layer, deadline);
+    return () -> {
+      Reading reading = first.get();
+      return reading.complete() ? noteComplete(layer, reading) : persist(layer, reading, deadline);
+    };
+  }
+
+  private Reading noteComplete(int layer, Reading reading) {
+    troubledUntil.remove(layer);
+    return reading;
+  }
+
+  /**
+   * Among many leaders one is often slow, and the witnesses are some seconds away. So a stamp is
+   * withheld at once only after that has lasted.
+   */
+  private Reading persist(int layer, Reading first, Deadline deadline) {
+    if (!witnesses.areDue(layer)) {
+      return first;
+    }
+    Lane lane = router.lane();
+    Deadline trouble = troubledUntil.computeIfAbsent(layer, unused -> lane.deadline(SLOW_MILLIS));
+    Deadline patience = deadline.halfWithin(trouble.millisLeft());
+    Reading best = first;
+    while (!trouble.passed() && patience.millisLeft() > PAUSE_MILLIS) {
+      lane.sleep(PAUSE_MILLIS);
+      Reading next = join(layer, patience).get();
+      if (next.complete()) {
+        return noteComplete(layer, next);
+      }
+      best = next.stamp() > best.stamp() ? next : best;
+    }
+    return best;
+  }
+
+  private Supplier<Reading> join(int layer, Deadline deadline) {
     rounds.keySet().removeIf(each -> router.map().branch(each) == null);
     Deadline patience = deadline.halfWithin(2 * ROUND_MILLIS);
     Promise<Reading> round =

@@ -44,14 +44,17 @@ public final class MarkReader {
     return mark.isEmpty() ? mark : OptionalLong.of(Math.max(mark.getAsLong(), floor.getValue()));
   }
 
+  /** Whether the layer should have witnesses while programs look at its stamps. */
+  public boolean areDue(int layer) {
+    CatalogView view = catalog.view();
+    return view.firstShardsOf(layer, UNWITNESSED_SHARDS_MAX + 1).size() > UNWITNESSED_SHARDS_MAX
+        && PanelKeeper.mayHavePanel(view);
+  }
+
   /** Asks for witnesses, if the layer should have them. Does not wait. */
   public void request(int layer) {
-    CatalogView view = catalog.view();
     String key = Integer.toString(layer);
-    if (isRequesting
-        || view.get(PanelCalls.FLOORS, key) != null
-        || view.firstShardsOf(layer, UNWITNESSED_SHARDS_MAX + 1).size() <= UNWITNESSED_SHARDS_MAX
-        || !PanelKeeper.mayHavePanel(view)) {
+    if (isRequesting || catalog.view().get(PanelCalls.FLOORS, key) != null || !areDue(layer)) {
       return;
     }
     isRequesting = true;

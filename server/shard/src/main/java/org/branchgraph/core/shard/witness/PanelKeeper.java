@@ -1,5 +1,8 @@
 package org.branchgraph.core.shard.witness;
 
+import com.google.protobuf.MessageLite;
+import org.branchgraph.core.net.Method;
+import org.branchgraph.core.shard.StatusRequest;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.protobuf.Int64Value;
@@ -94,10 +97,21 @@ public final class PanelKeeper {
     int faulty = seated.size() - serving.size();
     boolean isAmiss = faulty > 0 || seatsOutside(view, seated) > 1;
     faultyRounds = isAmiss ? faultyRounds + 1 : 0;
-    if (faulty > 1 || faultyRounds > FAULTY_ROUNDS_MAX) {
+    if (serving.size() < PanelCalls.WRITE_QUORUM) {
       end(panel, true);
     } else if (serving.stream().allMatch(reply -> reply.getIdleMillis() > UNUSED_MILLIS)) {
       end(panel, false);
+    } else if (faulty > 1 || faultyRounds > FAULTY_ROUNDS_MAX) {
+      requireAllLeaders();
+      end(panel, true);
+    }
+  }
+
+  /** No panel could follow without them, and this one may serve again once a cut has healed. */
+  private void requireAllLeaders() {
+    StatusRequest proof = StatusRequest.newBuilder().setConfirm(true).build();
+    for (String layer : catalog.view().rows(PanelCalls.FLOORS, "").keySet()) {
+      highestClock(Integer.parseInt(layer), ShardCalls.LEADER_STATUS, proof);
     }
   }
 
@@ -155,9 +169,9 @@ public final class PanelKeeper {
       Enrolment.Builder enrolment =
           Enrolment.newBuilder().setPanel(panel).setSince(view.versionOf(PanelCalls.PANEL, ""));
       AdminCommand command = AdminCommand.newBuilder().setEnrolment(enrolment).build();
-      long floor = router.routed(deadline, map -> log(command, layer, map, deadline));
+      long floor = highestClock(layer, ShardCalls.ADMIN_COMMAND, command);
       catalog.change(
-          deadline,
+          lane.deadline(STEP_MILLIS),
           update -> {
             if (Objects.equals(panel, update.get(PanelCalls.PANEL, ""))) {
               update.put(PanelCalls.FLOORS, key, Int64Value.of(floor));
@@ -166,13 +180,16 @@ public final class PanelKeeper {
     }
   }
 
-  /** Returns a stamp above all that the shards had logged before. */
-  private long log(AdminCommand command, int layer, CatalogView map, Deadline deadline) {
-    return new Bundles(router)
-            .statusesOf(layer, map.shardsOf(layer), ShardCalls.ADMIN_COMMAND, command, deadline)
-            .stream()
-            .mapToLong(ReplicaStatus::getClock)
-            .reduce(0, Math::max);
+  /** Calls all leaders of the layer, and returns a stamp above all that they had logged. */
+  private <Q extends MessageLite> long highestClock(
+      int layer, Method<Q, ReplicaStatus> method, Q request) {
+    Deadline deadline = lane.deadline(STEP_MILLIS);
+    Bundles bundles = new Bundles(router);
+    return router
+        .routed(deadline, map -> bundles.statusesOf(layer, map.shardsOf(layer), method, request, deadline))
+        .stream()
+        .mapToLong(ReplicaStatus::getClock)
+        .reduce(0, Math::max);
   }
 
   private void choose(Deadline deadline) {
