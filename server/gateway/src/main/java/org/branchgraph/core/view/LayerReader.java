@@ -1,5 +1,6 @@
 package org.branchgraph.core.view;
 
+import org.branchgraph.core.shard.Contention;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 import static org.branchgraph.core.shard.route.Router.Patience.IMPATIENT;
 import static org.branchgraph.core.shard.route.Router.Patience.PATIENT;
@@ -341,14 +342,19 @@ public final class LayerReader {
     }
   }
 
+  private static long clockOf(LayerPages reply) {
+    return reply.contention() instanceof Contention turned ? turned.getStamp() : reply.stamp();
+  }
+
   private static LayerPages combine(
       int spans, List<List<Integer>> indexes, List<LayerPages> replies) {
     List<Page> pages = Arrays.asList(new Page[spans]);
     LayerPages all = replies.getFirst();
     for (int part = 0; part < replies.size(); part++) {
       LayerPages reply = replies.get(part);
-      if (reply.contention() != null) {
-        return reply;
+      if (reply.contention() instanceof Contention contention) {
+        long clocks = replies.stream().mapToLong(LayerReader::clockOf).reduce(0, Math::max);
+        return LayerPages.turnedBack(contention.toBuilder().setStamp(clocks).build());
       }
       for (int i = 0; i < reply.pages().size(); i++) {
         pages.set(indexes.get(part).get(i), reply.pages().get(i));

@@ -89,6 +89,11 @@ public record LayerPages(
         .build();
   }
 
+  public LayerPages with(List<Page> others) {
+    return new LayerPages(
+        others, stamp, validUntil, newest, horizon, ahead, era, eraStart, forgottenIn, wholeLayer, retired, tookLease, roomNeeded, contention);
+  }
+
   /** The answers of two shards as one, which has these pages. */
   public LayerPages and(LayerPages other, List<Page> all) {
     return new LayerPages(

@@ -49,7 +49,7 @@ public final class ShardCalls {
   public static final Method<AdminCommand, ReplicaStatus> ADMIN_COMMAND =
       new Method<>("shard.upkeep", AdminCommand.parser(), ReplicaStatus.parser());
 
-  /** Waits for a lease, and for the writes before it. The stamp is above those. */
+  /** Waits for a lease. A read under it waits for the writes before it. */
   public static final Method<TurnRequest, Stamped> QUEUE =
       new Method<>("shard.queue", TurnRequest.parser(), Stamped.parser());
 

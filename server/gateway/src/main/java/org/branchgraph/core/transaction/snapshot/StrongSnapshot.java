@@ -311,6 +311,11 @@ public final class StrongSnapshot implements Snapshot {
       }
       if (queues) {
         strong.setTurnedBack(contention);
+        if (strong.getForward()) {
+          // All its leaders have proved their clocks, so any answer above those is fresh.
+          strong.setConfirm(false);
+          least = Math.max(least, contention.getStamp());
+        }
         least = Math.max(least, leases.queue(contention, spans, deadline));
       }
     }

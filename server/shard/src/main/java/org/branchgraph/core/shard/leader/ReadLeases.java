@@ -89,7 +89,8 @@ public final class ReadLeases {
     if (!manager.awaitLease(ReadWriteSet.ofLease(layer, span), request, patience)) {
       return Stamped.getDefaultInstance();
     }
-    awaitWriters(span);
+    // The read comes while the writers ahead of it finish, and waits for them here.
+    hurryWriters(span);
     return Stamped.newBuilder().setStamp(latest()).build();
   }
 
@@ -144,6 +145,10 @@ public final class ReadLeases {
     while (ahead != null && leader.proposer.awaitEasing(ahead, patience)) {
       ahead = writer(span, Locks.Hold::guardsReads);
     }
+    hurryWriters(span);
+  }
+
+  private void hurryWriters(Span span) {
     if (writer(span, unused -> true) != null) {
       leader.proposer.hurry();
     }

@@ -60,6 +60,9 @@ public final class ShardLeader {
   /** A larger commit is likely to miss some row, and would then be checked twice. */
   private static final int POSITIONS_AT_ONCE = 64;
 
+  /** Reads wait for a larger prepare to be applied, and do not search it. */
+  private static final int DECIDED_BYTES_MAX = 16 << 10;
+
   /** Every replica keeps each in memory, and after a fault each must be settled. */
   private static final int PREPARES_MAX = 16_384;
 
@@ -403,6 +406,13 @@ public final class ShardLeader {
   }
 
   private Promise<Done> logDecision(Prepares.Undecided prepare, Decision decision) {
+    CommitRequest request = prepare.prepared().getRequest();
+    if (decision.getStamp() != 0
+        && request.getStage() == 0
+        && request.getSerializedSize() <= DECIDED_BYTES_MAX) {
+      prepare.hold().decidedWrites =
+          Writes.commitOf(request, decision.getStamp(), decision.getSumsList());
+    }
     prepare.hold().decide();
     return proposer.appendDecision(
         Command.newBuilder().setDecision(decision).build(), prepare.prepared());

@@ -165,7 +165,17 @@ public final class ReplicaReads {
     }
     long settled = Math.max(stamp, leases.latest());
     long at = stamp == 0 || request.getStrong().getForward() ? settled : stamp;
-    LayerPages pages = read(spec, spans, at, settled, usesRows, leases.tookAny());
+    LayerPages pages = null;
+    if (leases.tookAny()
+        && DecidedWrites.of(locks, layer, spans) instanceof DecidedWrites decided
+        && decided.commit().getStamp() <= at
+        && !(spec.getContent() && decided.touchesContent())) {
+      awaitSettled(layer, spans, settled, decided.hold());
+      pages = decided.over(readSettled(spec, spans, at, settled, usesRows, true), spans, spec.getLimit());
+    }
+    if (pages == null) {
+      pages = read(spec, spans, at, settled, usesRows, leases.tookAny());
+    }
     leases.awaitWitnesses();
     return pages;
   }
@@ -199,8 +209,13 @@ public final class ReplicaReads {
 
   private LayerPages read(
       ScanSpec spec, List<Span> spans, long stamp, long settled, boolean usesRows, boolean leased) {
+    awaitSettled(spec.getLayer(), spans, settled);
+    return readSettled(spec, spans, stamp, settled, usesRows, leased);
+  }
+
+  private LayerPages readSettled(
+      ScanSpec spec, List<Span> spans, long stamp, long settled, boolean usesRows, boolean leased) {
     int layer = spec.getLayer();
-    awaitSettled(layer, spans, settled);
     requireReadable(layer, spans, stamp, spec.getPinned());
     if (spec.hasCatalogVersion()
         && spec.getCatalogVersion() < replica.horizon().getCatalogVersion()) {
@@ -314,6 +329,10 @@ public final class ReplicaReads {
 
   /** Waits until the store holds every version of the spans that there will be up to the stamp. */
   public void awaitSettled(int layer, List<Span> spans, long stamp) {
+    awaitSettled(layer, spans, stamp, null);
+  }
+
+  private void awaitSettled(int layer, List<Span> spans, long stamp, Locks.@Nullable Hold except) {
     if (stamp <= state.safe(layer)) {
       return;
     }
@@ -324,7 +343,7 @@ public final class ReplicaReads {
       while (!promises(stamp)) {
         replica.requireLeader().proposer.nextEntry().await();
       }
-      Locks.Hold pending = pendingAt(readWriteSet, stamp);
+      Locks.Hold pending = pendingAt(readWriteSet, stamp, except);
       if (pending == null) {
         return;
       }
@@ -342,7 +361,7 @@ public final class ReplicaReads {
       return true;
     }
     LayerHolds.requireReadable(state.layer(layer), stamp);
-    return promises(stamp) && pendingAt(ReadWriteSet.ofReads(layer, spans), stamp) == null;
+    return promises(stamp) && pendingAt(ReadWriteSet.ofReads(layer, spans), stamp, null) == null;
   }
 
   /** Stamps no more commits at or below the stamp, and says whether a later leader will know. */
@@ -356,8 +375,8 @@ public final class ReplicaReads {
         && (stamp <= state.progress().getCeiling() || stamp <= replica.log().quiescedCeiling());
   }
 
-  private Locks.@Nullable Hold pendingAt(ReadWriteSet read, long stamp) {
-    return locks.hasCommits() ? locks.clashing(read, hold -> hold.stamp <= stamp) : null;
+  private Locks.@Nullable Hold pendingAt(ReadWriteSet read, long stamp, Locks.@Nullable Hold except) {
+    return locks.hasCommits() ? locks.clashing(read, hold -> hold.stamp <= stamp && !hold.equals(except)) : null;
   }
 
   public void requireReadable(int layer, List<Span> spans, long stamp, boolean pinned) {

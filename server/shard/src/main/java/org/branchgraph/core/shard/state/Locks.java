@@ -1,5 +1,6 @@
 package org.branchgraph.core.shard.state;
 
+import org.branchgraph.core.shard.Commit;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
@@ -40,6 +41,9 @@ public final class Locks {
 
     /** What its adds came to, by key, once they are in the log. */
     public Map<ByteString, Version> sums = Map.of();
+
+    /** What a small prepare writes, once this leader has heard that it is committed. */
+    public @Nullable Commit decidedWrites;
 
     /** For a prepare: ends when this leader learns its decision, or else with the release. */
     private Promise<Done> decided;
@@ -178,6 +182,7 @@ public final class Locks {
         hold.decided = hold.decided.isDone() ? new Promise<>() : hold.decided;
         hold.committedAt = 0;
         hold.sums = Map.of();
+        hold.decidedWrites = null;
       }
     }
   }
