@@ -1,6 +1,5 @@
 package org.branchgraph.core.view;
 
-import org.branchgraph.core.shard.Contention;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 import static org.branchgraph.core.shard.route.Router.Patience.IMPATIENT;
 import static org.branchgraph.core.shard.route.Router.Patience.PATIENT;
@@ -27,6 +26,7 @@ import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.ReplyRoom;
+import org.branchgraph.core.shard.Contention;
 import org.branchgraph.core.shard.Freshness;
 import org.branchgraph.core.shard.GetRequest;
 import org.branchgraph.core.shard.LayerPages;

@@ -91,7 +91,20 @@ public record LayerPages(
 
   public LayerPages with(List<Page> others) {
     return new LayerPages(
-        others, stamp, validUntil, newest, horizon, ahead, era, eraStart, forgottenIn, wholeLayer, retired, tookLease, roomNeeded, contention);
+        others,
+        stamp,
+        validUntil,
+        newest,
+        horizon,
+        ahead,
+        era,
+        eraStart,
+        forgottenIn,
+        wholeLayer,
+        retired,
+        tookLease,
+        roomNeeded,
+        contention);
   }
 
   /** The answers of two shards as one, which has these pages. */

@@ -1,6 +1,5 @@
 package org.branchgraph.sim.traps;
 
-import org.branchgraph.core.shard.ShardCalls;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.client.ClientError.codeOf;
 import static org.branchgraph.sim.traps.WideMain.IDS;
@@ -17,6 +16,7 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.witness.StampWitness;
 import org.branchgraph.sim.Nemesis;
 import org.branchgraph.sim.Nemesis.Fault;
@@ -166,7 +166,9 @@ class WitnessedStampsTest {
           int lost = wide.shardOf(apartFrom(wide, READ));
           wide.awaitWitnesses().getLast().crash();
           world.sleep(2000);
-          wide.cluster.nodes().forEach(node -> wide.cluster.replication().hold(lost, node.address()));
+          wide.cluster
+              .nodes()
+              .forEach(node -> wide.cluster.replication().hold(lost, node.address()));
           for (int second = 0; second < 30; second++) {
             assertThat(look(wide.main, READ)).isPositive();
             world.sleep(1000);

@@ -171,7 +171,9 @@ public final class ReplicaReads {
         && decided.commit().getStamp() <= at
         && !(spec.getContent() && decided.touchesContent())) {
       awaitSettled(layer, spans, settled, decided.hold());
-      pages = decided.over(readSettled(spec, spans, at, settled, usesRows, true), spans, spec.getLimit());
+      pages =
+          decided.over(
+              readSettled(spec, spans, at, settled, usesRows, true), spans, spec.getLimit());
     }
     if (pages == null) {
       pages = read(spec, spans, at, settled, usesRows, leases.tookAny());
@@ -375,8 +377,11 @@ public final class ReplicaReads {
         && (stamp <= state.progress().getCeiling() || stamp <= replica.log().quiescedCeiling());
   }
 
-  private Locks.@Nullable Hold pendingAt(ReadWriteSet read, long stamp, Locks.@Nullable Hold except) {
-    return locks.hasCommits() ? locks.clashing(read, hold -> hold.stamp <= stamp && !hold.equals(except)) : null;
+  private Locks.@Nullable Hold pendingAt(
+      ReadWriteSet read, long stamp, Locks.@Nullable Hold except) {
+    return locks.hasCommits()
+        ? locks.clashing(read, hold -> hold.stamp <= stamp && !hold.equals(except))
+        : null;
   }
 
   public void requireReadable(int layer, List<Span> spans, long stamp, boolean pinned) {

@@ -1,6 +1,5 @@
 package org.branchgraph.core.shard.state;
 
-import org.branchgraph.core.shard.Commit;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.SteadyMap;
 import org.branchgraph.core.shard.Claim;
+import org.branchgraph.core.shard.Commit;
 import org.branchgraph.core.shard.CommitRequest;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,9 @@
 package org.branchgraph.core.shard.witness;
 
-import com.google.protobuf.MessageLite;
-import org.branchgraph.core.net.Method;
-import org.branchgraph.core.shard.StatusRequest;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.protobuf.Int64Value;
+import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,6 +21,7 @@ import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.RevivalLog;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.log.Member;
+import org.branchgraph.core.net.Method;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
@@ -30,6 +29,7 @@ import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.AdminCommand;
 import org.branchgraph.core.shard.ReplicaStatus;
 import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.StatusRequest;
 import org.branchgraph.core.shard.route.Bundles;
 import org.branchgraph.core.shard.route.Router;
 import org.slf4j.Logger;
@@ -186,7 +186,9 @@ public final class PanelKeeper {
     Deadline deadline = lane.deadline(STEP_MILLIS);
     Bundles bundles = new Bundles(router);
     return router
-        .routed(deadline, map -> bundles.statusesOf(layer, map.shardsOf(layer), method, request, deadline))
+        .routed(
+            deadline,
+            map -> bundles.statusesOf(layer, map.shardsOf(layer), method, request, deadline))
         .stream()
         .mapToLong(ReplicaStatus::getClock)
         .reduce(0, Math::max);
