@@ -32,12 +32,12 @@ final class Window {
   }
 
   <T> T pass(Supplier<T> call) {
-    boolean amongFew = enter() <= 2 * least;
+    int among = enter();
     long began = nanos.getAsLong();
     try {
       return call.get();
     } finally {
-      leave(nanos.getAsLong() - began, amongFew);
+      leave(nanos.getAsLong() - began, among);
     }
   }
 
@@ -61,12 +61,14 @@ final class Window {
     return ++underWay;
   }
 
-  private synchronized void leave(long took, boolean amongFew) {
-    if (amongFew) {
+  private synchronized void leave(long took, int among) {
+    if (among <= 2 * least) {
       usualNanos += WEIGHT_OF_A_CALL * (took - usualNanos);
     }
     boolean prompt = took < Math.max(PROMPT_NANOS, 2 * usualNanos);
-    width = Math.max(least, Math.min(most, width + (prompt ? STEP : -STEP)));
+    // One outage makes all calls under way slow, and says little about how many fit afterwards.
+    int floor = Math.max(least, Math.min(width, among / 2));
+    width = Math.max(floor, Math.min(most, width + (prompt ? STEP : -STEP)));
     underWay--;
     // A thousand may be waiting, and no more than these can go on.
     for (int woken = 0; woken <= STEP; woken++) {

@@ -23,6 +23,19 @@ class WindowTest {
     assertThat(widthAfter(12, Duration.ofSeconds(5))).isEqualTo(10);
   }
 
+  @Test
+  void anOutageThatStrikesAllCallsAtOnceOnlyHalvesIt() {
+    widthAfter(4, Duration.ofSeconds(1));
+    overlap(10);
+    assertThat(window.width()).isEqualTo(5);
+  }
+
+  private long overlap(int calls) {
+    return calls == 0
+        ? nanos.addAndGet(Duration.ofSeconds(30).toNanos())
+        : window.pass(() -> overlap(calls - 1));
+  }
+
   private int widthAfter(int calls, Duration each) {
     for (int i = 0; i < calls; i++) {
       window.pass(() -> nanos.addAndGet(each.toNanos()));
