@@ -1,5 +1,6 @@
 package org.branchgraph.core.view;
 
+import java.util.Optional;
 import com.google.common.collect.Lists;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,6 +43,16 @@ public record ShardMarks(Router router, Catalog catalog, Clock clock) {
    * @param stamp 0 only checks
    */
   public boolean mark(Function<CatalogView, Stream<Shard>> shards, long stamp, Deadline deadline) {
+    Optional<List<Shard>> marked = log(shards, stamp, deadline);
+    if (marked.isPresent() && stamp != 0) {
+      update(deadline, update -> SentMarks.raise(update, marked.get(), stamp));
+    }
+    return marked.isPresent();
+  }
+
+  /** As {@link #mark}, but leaves {@link SentMarks#raise} to an update of the caller's. */
+  public Optional<List<Shard>> log(
+      Function<CatalogView, Stream<Shard>> shards, long stamp, Deadline deadline) {
     // A mark that expected too little would wipe out the sign.
     catalog.refresh(deadline);
     List<Answer> answers =
@@ -51,12 +62,9 @@ public record ShardMarks(Router router, Catalog catalog, Clock clock) {
     if (!behind.isEmpty()) {
       update(deadline, update -> noteLosses(update, behind));
       update(deadline, this::drawTimeline);
-    } else if (stamp != 0) {
-      update(
-          deadline,
-          update -> SentMarks.raise(update, Lists.transform(answers, Answer::shard), stamp));
+      return Optional.empty();
     }
-    return behind.isEmpty();
+    return Optional.of(Lists.transform(answers, Answer::shard));
   }
 
   private List<Answer> askAll(

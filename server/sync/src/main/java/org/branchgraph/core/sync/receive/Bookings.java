@@ -1,5 +1,7 @@
 package org.branchgraph.core.sync.receive;
 
+import org.branchgraph.core.catalog.SentMarks;
+import org.branchgraph.core.catalog.Shard;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import com.google.common.base.Suppliers;
@@ -187,6 +189,11 @@ public final class Bookings {
       update.put(branch.toBuilder().setEpoch(epoch));
       put(arrival, arrival.delivery().toBuilder().setEpoch(epoch).clearErasing());
     }
+  }
+
+  /** The shards have logged the stamp, after the chunks that this update receives. */
+  void noteMarks(List<Shard> shards, long stamp) {
+    SentMarks.raise(update, shards, stamp);
   }
 
   /** Notes a chunk, unless the place that it went to is no longer the run's. */

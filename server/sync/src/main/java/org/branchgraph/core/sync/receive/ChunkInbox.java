@@ -1,5 +1,6 @@
 package org.branchgraph.core.sync.receive;
 
+import org.branchgraph.core.view.ShardMarks;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
@@ -158,12 +159,17 @@ public final class ChunkInbox {
   void receive(List<Optional<Stored>> results, Deadline deadline) {
     List<Stored> stored = results.stream().flatMap(Optional::stream).toList();
     if (!stored.isEmpty()) {
-      mark(stored, deadline);
+      // Above the marks on record, even those of a node whose clock is ahead.
+      long stamp = Math.max(clock.now(), new SentMarks(catalog.view()).last() + 1);
+      List<Shard> marked = mark(stored, stamp, deadline);
       CatalogView before = catalog.view();
       book(
           0,
           deadline,
-          bookings -> stored.forEach(each -> bookings.receive(each.arrival(), each.receipt())));
+          bookings -> {
+            bookings.noteMarks(marked, stamp);
+            stored.forEach(each -> bookings.receive(each.arrival(), each.receipt()));
+          });
       for (var ofRun : Multimaps.index(stored, each -> each.arrival().key()).asMap().values()) {
         considerJoining(ofRun.iterator().next().arrival().in(before), ofRun.size());
       }
@@ -171,15 +177,12 @@ public final class ChunkInbox {
   }
 
   /** So that a receipt cannot outlast its chunk unnoticed. A spool notices that by itself. */
-  private void mark(List<Stored> stored, Deadline deadline) {
+  private List<Shard> mark(List<Stored> stored, long stamp, Deadline deadline) {
     List<Stored> written =
         stored.stream().filter(each -> each.receipt().getEpoch() != Arrival.SPOOLED).toList();
-    // Above the marks on record, even those of a node whose clock is ahead.
-    long stamp = Math.max(clock.now(), new SentMarks(catalog.view()).last() + 1);
-    if (!new ShardMarker(catalog, clock, router, stamp, deadline)
-        .mark(catalog -> written.stream().flatMap(each -> shardsOf(catalog, each)))) {
-      throw UNAVAILABLE.because("a shard has gone back in time; try again");
-    }
+    return new ShardMarks(router, catalog, clock)
+        .log(map -> written.stream().flatMap(each -> shardsOf(map, each)), stamp, deadline)
+        .orElseThrow(() -> UNAVAILABLE.because("a shard has gone back in time; try again"));
   }
 
   private static Stream<Shard> shardsOf(CatalogView catalog, Stored chunk) {

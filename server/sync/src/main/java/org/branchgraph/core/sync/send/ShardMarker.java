@@ -53,7 +53,7 @@ public record ShardMarker(
   }
 
   /** As {@link #mark(Set)}, for some shards. */
-  public boolean mark(Function<CatalogView, Stream<Shard>> shards) {
+  private boolean mark(Function<CatalogView, Stream<Shard>> shards) {
     return new ShardMarks(router, catalog, clock).mark(shards, stamp, deadline);
   }
 }
