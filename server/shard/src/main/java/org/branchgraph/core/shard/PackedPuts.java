@@ -16,7 +16,7 @@ public final class PackedPuts {
   private static final int COMPRESSION_LEVEL = 1;
 
   /** A few bytes of log may unpack to megabytes, which must count toward a lane's turn. */
-  private static final int BYTES_PER_COUNTED_RECORD = 256;
+  private static final int BYTES_PER_COUNTED_RECORD = 4096;
 
   private PackedPuts() {}
 
