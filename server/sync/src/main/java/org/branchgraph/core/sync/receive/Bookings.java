@@ -1,7 +1,5 @@
 package org.branchgraph.core.sync.receive;
 
-import org.branchgraph.core.catalog.SentMarks;
-import org.branchgraph.core.catalog.Shard;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import com.google.common.base.Suppliers;
@@ -21,6 +19,8 @@ import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.OldImports;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Published;
+import org.branchgraph.core.catalog.SentMarks;
+import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Span;

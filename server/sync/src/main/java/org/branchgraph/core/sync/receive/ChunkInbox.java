@@ -1,6 +1,5 @@
 package org.branchgraph.core.sync.receive;
 
-import org.branchgraph.core.view.ShardMarks;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
@@ -49,7 +48,7 @@ import org.branchgraph.core.sync.chunk.ChunkFormat;
 import org.branchgraph.core.sync.chunk.PackedCargo;
 import org.branchgraph.core.sync.chunk.Retries;
 import org.branchgraph.core.sync.lineage.Runs;
-import org.branchgraph.core.sync.send.ShardMarker;
+import org.branchgraph.core.view.ShardMarks;
 import org.branchgraph.core.view.ViewReader;
 
 /** Takes chunks in: into their run's layer if it has one, and else into a spool. */
