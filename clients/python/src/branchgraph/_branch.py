@@ -18,6 +18,7 @@ from branchgraph._errors import (
     InvalidArgument,
     NodeLost,
     OutcomeUnknown,
+    Stalled,
     Unavailable,
 )
 from branchgraph._inherited import InheritedFrames
@@ -42,6 +43,7 @@ When = int | str | datetime
 """A stamp, a tag's name, or a time: a datetime, or ISO 8601 text with a zone."""
 
 _RETRIES_MAX = 1000
+_STALLS_MAX = 20
 _LOST_NODES_MAX = 3
 _EXPIRIES_MAX = 3
 _IMMEDIATE_RETRIES = 4  # The node queues retries fairly, so the first gain nothing by waiting.
@@ -177,6 +179,7 @@ class Branch:
         self, begin: Begin, attempt: Callable[[Transaction], T], timeout: float | None = None
     ) -> T:
         lost_nodes, expiries, queuings = itertools.count(1), itertools.count(1), itertools.count(1)
+        stalls = itertools.count(1)
         while True:
             transaction = self._transaction(begin, rerunnable=True)
             try:
@@ -196,7 +199,10 @@ class Branch:
                     # A node that died is worth another run; a cluster that used up the time is not.
                     waited = monotonic() - transaction._conversation.called_at
                     late = waited > (timeout or self._nodes.config.timeout) / 2
-                    spent = late or next(lost_nodes) > _LOST_NODES_MAX
+                    if isinstance(error, Stalled):
+                        spent = late or next(stalls) > _STALLS_MAX
+                    else:
+                        spent = late or next(lost_nodes) > _LOST_NODES_MAX
                 # The error may be another transaction's, after the function has committed this one.
                 if spent or transaction._may_have_committed():
                     raise

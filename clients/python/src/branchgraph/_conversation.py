@@ -16,6 +16,7 @@ from branchgraph._errors import (
     NotFound,
     OutcomeUnknown,
     Overloaded,
+    Stalled,
     Unavailable,
     from_problem,
 )
@@ -40,6 +41,7 @@ _SMALL_EDITS = 1000
 # More tries would only add to the load of a cluster that refuses because it is overloaded.
 _REFUSALS_MAX = 3
 _BURST_TIME = 0.002
+_YOUNG = 0.1  # A run that has taken longer would lose more by starting again than by a stall.
 _INTERRUPTED_MAX = 1024
 _COMMIT_SHARE = 3 / 4  # Of the time. The rest is for asking what became of it.
 _COMMIT = Request(commit=Commit())
@@ -126,6 +128,7 @@ class _Burst:
         self._ends_at = monotonic() + _BURST_TIME
         self._deadline = min(attempts.attempt_deadline(), attempts.share(_COMMIT_SHARE))
         self._patience = attempts.patience()
+        self._may_move = attempts.may_move()
         common = Request(begin=begin, snapshot_unseen=True)
         common.timeout_millis = millis_for_node(self._deadline)
         self._sent = session.cluster_now
@@ -153,6 +156,7 @@ class _Burst:
     def send(self, request: Request, edits: list[bytes]) -> "_Attempt":
         session = self._session
         waiter = session.send(request, False, b"".join(edits))
+        waiter.leaves_if_stalled = self._may_move
         return _Attempt(
             self._attempts, self._node, session, request, waiter, self._deadline, self._patience
         )
@@ -196,6 +200,7 @@ class Conversation:
         self.stamp: int | None = None
         self.called_at = monotonic()
         """When the last call began."""
+        self._began_at = self.called_at
         self.wants_snapshot = False
         """The program has asked for a stamp that might trail, or still can after the end."""
         self.is_bulk = False
@@ -522,6 +527,9 @@ class Conversation:
                 patience = attempts.patience()
         last.timeout_millis = millis_for_node(deadline)
         waiter = session.send(last, blocking)
+        young = self._rerunnable and self.called_at - self._began_at < _YOUNG
+        brief = small or (young and not (self.is_bulk or ahead or last.HasField("query")))
+        waiter.leaves_if_stalled = brief and attempts.may_move()
         # Having all the time, it would wait that out at a node which can do nothing for it.
         waiter.leaves_if_cut_off = (
             not (small or self._observed or operation is _COMMIT)
@@ -543,7 +551,8 @@ class Conversation:
         except InvalidArgument as refusal:
             cause = refusal
         except Error as lost:
-            cause = NodeLost(f"nothing was committed; {lost}")
+            kind = Stalled if isinstance(lost, Stalled) else NodeLost
+            cause = kind(f"nothing was committed; {lost}")
         else:
             if reply.committed.unfinished:
                 self._open_on(attempt.session)

@@ -44,6 +44,10 @@ class NodeLost(Unavailable):
         )
 
 
+class Stalled(NodeLost):
+    """The call has left after a moment's silence, so the node may well be fine."""
+
+
 class CutOff(NodeLost):
     """The node cannot reach a replica that is fresh enough. `unreached` names those it misses."""
 

@@ -252,6 +252,10 @@ class Nodes:
             self._find(lambda n: n.address != address and (n.is_healthy() or n.is_responsive()))
         )
 
+    def has_healthy_partner(self, address: str) -> bool:
+        partners = map(self._named, self._by_address[address].partners)
+        return any(node is not None and node.is_healthy() for node in partners)
+
     @functools.cached_property
     def cluster_id(self) -> str:
         query = cluster_pb2.StatusQuery()

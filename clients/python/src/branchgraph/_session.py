@@ -13,8 +13,9 @@ from google.protobuf.message import Message
 
 from branchgraph._channel import Channel, require_unforked
 from branchgraph._config import Config
-from branchgraph._errors import Error, InvalidArgument, NodeLost, from_problem, from_rpc
+from branchgraph._errors import Error, InvalidArgument, NodeLost, Stalled, from_problem, from_rpc
 from branchgraph._pace import caller
+from branchgraph._stall import StallWatch
 from branchgraph._stream import Stream
 from branchgraph.v1.sessions_pb2 import OpenSession
 from branchgraph.v1.transactions_pb2 import Replies, Reply, Request
@@ -49,6 +50,8 @@ class Cluster(Protocol):
 
     def has_alternative_to(self, address: str) -> bool: ...
 
+    def has_healthy_partner(self, address: str) -> bool: ...
+
     def learn(self, address: str, replies: Replies) -> None: ...
 
     def keep_in_touch(self) -> None: ...
@@ -57,14 +60,17 @@ class Cluster(Protocol):
 class Waiter:
     """Hands a reply to the calling thread. A bare lock costs a fraction of an Event."""
 
-    __slots__ = ("leaves_if_cut_off", "listens", "number", "ready", "refusal", "reply", "size")
+    __slots__ = ("ended", "leaves_if_cut_off", "leaves_if_stalled", "listens", "number", "ready", "refusal", "reply", "sent_at", "size")
 
     def __init__(self, number: int, size: int = 0, listens: bool = False) -> None:
         self.number = number
         self.listens = listens
         """Its thread may read the socket."""
         self.leaves_if_cut_off = False
+        self.leaves_if_stalled = False
+        self.sent_at = monotonic()
         self.size = size
+        self.ended = False
         self.reply: Reply | None = None
         self.refusal: Error | None = None
         self.ready = threading.Lock()
@@ -74,7 +80,7 @@ class Waiter:
         return self.reply is not None
 
     def wait(self, seconds: float) -> bool:
-        return self.reply is not None or self.ready.acquire(timeout=seconds)
+        return self.ended or self.ready.acquire(timeout=seconds)
 
 
 class Session:
@@ -102,6 +108,7 @@ class Session:
         self._heard_at = self.opened_at
         self._pinged_at: float | None = self.opened_at  # The greeting is awaited like a pong.
         self._lane = lane
+        self._stalls = StallWatch()
         self._second_line: Session | None = None
         self._second_line_lock = threading.Lock()
         self._settled = threading.Event()  # Greeted, or ended.
@@ -129,7 +136,7 @@ class Session:
 
     def is_late(self) -> bool:
         """Too early to give up on its calls, but those sent now might have to be moved as well."""
-        return self.greeted and self._silence() > _LATE_AFTER
+        return self._stalls.is_stalled or (self.greeted and self._silence() > _LATE_AFTER)
 
     def is_silent(self) -> bool:
         return self._silence() > SILENT_AFTER
@@ -182,11 +189,14 @@ class Session:
         try:
             if self._stream.end is None and waiter.reply is None:
                 if waiter.listens:
+                    first = self._stalls.overdue_after() if waiter.leaves_if_stalled else math.inf
                     self._stream.listen(
-                        waiter.has_reply, min(_WAIT_SLICE, (deadline - monotonic()) / 2)
+                        waiter.has_reply, min(first, _WAIT_SLICE, (deadline - monotonic()) / 2)
                     )
                 if waiter.reply is None:
                     self._stream.call_reader()
+                    if waiter.leaves_if_stalled and self._has_stalled(waiter, deadline):
+                        raise Stalled.at(self.address, "it stalled")
                     self._await(waiter.wait, deadline, patience, waiter.leaves_if_cut_off)
                 caller.released()
         finally:
@@ -194,6 +204,18 @@ class Session:
         if waiter.reply is None:
             raise waiter.refusal or self._end_error()
         return waiter.reply
+
+    def _has_stalled(self, waiter: Waiter, deadline: float) -> bool:
+        if not self._cluster.has_healthy_partner(self.address):
+            return False
+        silence = monotonic() - max(waiter.sent_at, self._heard_at)
+        return self._stalls.outwaits(
+            waiter.wait, self._could_leave, self._ping, silence, deadline - _WAIT_SLICE
+        )
+
+    def _could_leave(self) -> bool:
+        small = all(each.size <= _LARGE_BYTES for each in list(self._waiters.values()))
+        return small and self._stream.is_still()
 
     def keep_open(self, transaction: int, holder: object) -> None:
         """Renews a transaction between its requests, until it ends or its holder is forgotten."""
@@ -278,7 +300,11 @@ class Session:
             self._check_alive()
 
     def _ping_if_due(self) -> None:
-        if self._pinged_at is None and monotonic() - self._heard_at > _PING_WHEN_WAITING:
+        if monotonic() - self._heard_at > _PING_WHEN_WAITING:
+            self._ping()
+
+    def _ping(self) -> None:
+        if self._pinged_at is None:
             self._pinged_at = monotonic()
             self._stream.queue(None)
 
@@ -373,6 +399,7 @@ class Session:
             return
         self._heard_at = monotonic()
         self._pinged_at = None
+        self._stalls.heard(self._heard_at, replies.queued_millis)
         self.cluster_now = max(self.cluster_now, replies.now)
         self.draining |= replies.draining
         self._cut_off = replies.cut_off
@@ -386,5 +413,7 @@ class Session:
     def _hand_over(self, number: int, reply: Reply | None) -> None:
         waiter = self._waiters.pop(number, None)
         if waiter is not None:
+            self._stalls.answered(max(0, self._heard_at - waiter.sent_at))
             waiter.reply = reply
+            waiter.ended = True
             waiter.ready.release()

@@ -113,6 +113,9 @@ class FrameSocket:
             self._busy = False
             return messages
 
+    def is_within_frame(self) -> bool:
+        return bool(self._unsent or self._received)
+
     def await_readable(self, seconds: float) -> bool:
         try:
             return bool(self._readable.select(seconds))

@@ -135,6 +135,18 @@ class Stream:
                 raise
             self._fail(failure)
 
+    def is_still(self) -> bool:
+        """Whether nothing waits to be sent or read, so that any silence is the node's."""
+        socket = self._socket
+        if socket is None or socket.is_within_frame() or not self._outbox.empty():
+            return False
+        try:
+            return not socket.await_readable(0)
+        except OSError as failure:
+            if not _is_breakage(failure):
+                raise
+            return False
+
     def call_reader(self) -> None:
         if not self._listener and self._owner.expects_replies() and self._reader_calls.empty():
             self._reader_calls.put(None)
