@@ -10,6 +10,8 @@ _ROUND_TRIPS_TO_OPEN = 3
 _WATCHED = 0.25  # A longer call at a node that answers is left to the slower checks.
 _QUEUE_MILLIS = 50
 _CALM_AFTER = 5.0
+_BACK_OFF = 4.0  # Each stall doubles the patience, and this much time halves it again.
+_DOUBLINGS_MAX = 4
 
 
 class StallWatch:
@@ -21,6 +23,7 @@ class StallWatch:
         self._usual = 0.0
         self._messages = 0
         self._calm_at = 0.0
+        self._strained_until = 0.0
 
     def heard(self, now: float, queued_millis: int) -> None:
         self._usual = self._usual or (now - self._opened_at) / _ROUND_TRIPS_TO_OPEN
@@ -35,6 +38,9 @@ class StallWatch:
 
     def overdue_after(self) -> float:
         return max(_SILENCE_MIN, 2 * self._usual)
+
+    def _strain(self, now: float) -> float:
+        return min(max(0.0, self._strained_until - now), _DOUBLINGS_MAX * _BACK_OFF)
 
     def outwaits(
         self,
@@ -53,10 +59,12 @@ class StallWatch:
                     if silence > due + _WATCHED:
                         break
                 elif pinged:
+                    self._strained_until = began + self._strain(began) + _BACK_OFF
                     self.is_stalled = True
                     break
                 else:
-                    due, pinged = silence + max(_PATIENCE_MIN, 2 * self._usual), True
+                    doubled = 2 ** (self._strain(began) // _BACK_OFF)
+                    due, pinged = silence + max(_PATIENCE_MIN, 2 * self._usual) * doubled, True
                     ping()
             step = _STEP if pinged else max(_STEP, min(due - silence, deadline - began))
             if wait(step):

@@ -21,6 +21,10 @@ final class StallWatch {
   /** To connect, shake hands and greet. */
   private static final int ROUND_TRIPS_TO_OPEN = 3;
 
+  /** Each stall doubles the patience, and this much time halves it again. */
+  private static final long BACK_OFF = MILLISECONDS.toNanos(4000);
+
+  private static final int DOUBLINGS_MAX = 4;
   private static final int IDLE_STEPS_MAX = 16;
 
   /** What it needs of the session. */
@@ -45,6 +49,7 @@ final class StallWatch {
   private volatile boolean stalled;
   private @Nullable Future<?> steps;
   private long steppedAt;
+  private long calmAt = openedAt;
   private long silence = -1;
   private long pingedAfter = -1;
   private int idleSteps;
@@ -106,16 +111,20 @@ final class StallWatch {
 
   private void judge() {
     long usual = usualNanos;
+    long strain = Math.min(Math.max(0, calmAt - steppedAt), DOUBLINGS_MAX * BACK_OFF);
     long due =
         pingedAfter < 0
             ? Math.max(SILENCE_MIN, 2 * usual)
-            : pingedAfter + Math.max(PATIENCE_MIN, 2 * usual);
-    if (silence + STEP / 4 < due || !session.couldLeave()) {
+            : pingedAfter + (Math.max(PATIENCE_MIN, 2 * usual) << (strain / BACK_OFF));
+    if ((!stalled && silence + STEP / 4 < due) || !session.couldLeave()) {
       return;
     } else if (pingedAfter < 0) {
       pingedAfter = silence;
       session.ping();
       return;
+    }
+    if (!stalled) {
+      calmAt = steppedAt + strain + BACK_OFF;
     }
     stalled = true;
     if (heard) {

@@ -31,6 +31,11 @@ final class LaneDriver {
   /** A lane that is further behind does well to lose its leaderships. */
   private static final long BACKLOG_NANOS_MAX = 5_000_000_000L;
 
+  private static final long LATE_MILLIS = 20;
+
+  /** Of 32. */
+  private static final int LATE_HEARTBEATS_MAX = 3;
+
   private static final long STORE_POLL_MILLIS = 2;
 
   private record Echo(String node, Envelope envelope) {}
@@ -60,6 +65,10 @@ final class LaneDriver {
   private @Nullable LogSync syncing;
   private boolean storePollDue;
   private long heartbeats;
+
+  /** A bit for each of the last heartbeats. */
+  private int lateHeartbeats;
+
   private long heartbeatNanos;
   private long signOfLifeNanos;
 
@@ -89,6 +98,11 @@ final class LaneDriver {
 
   Lateness lateness() {
     return lateness;
+  }
+
+  /** False for a lane that often stalls or has a backlog, and so would make a poor leader. */
+  boolean isSteady() {
+    return Integer.bitCount(lateHeartbeats) <= LATE_HEARTBEATS_MAX;
   }
 
   FailureDetector detectorOf(String node) {
@@ -221,6 +235,8 @@ final class LaneDriver {
   }
 
   private void heartbeat() {
+    boolean late = Math.floorMod(Math.floorDiv(lane.nanos(), 1_000_000), HEARTBEAT_MILLIS) > LATE_MILLIS;
+    lateHeartbeats = lateHeartbeats << 1 | (late ? 1 : 0);
     lane.onMultipleOf(HEARTBEAT_MILLIS, heartbeat);
     tick(true, ++heartbeats % HEARTBEATS_PER_SECOND == 0);
     cohorts.beat();

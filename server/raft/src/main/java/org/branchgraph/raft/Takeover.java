@@ -108,8 +108,14 @@ final class Takeover {
 
     @Override
     public void leaderSilent() {
-      if (isPresentTerm() && member.leader() != null) {
+      if (!isPresentTerm() || member.leader() == null || member.isStopped()) {
+        return;
+      } else if (member.driver().isSteady()) {
         stand();
+      } else {
+        member.unquiesce();
+        member.raft().standLast();
+        member.wake();
       }
     }
 

@@ -115,6 +115,39 @@ class TakeoverTest {
   }
 
   @Test
+  void followersThatOftenStallLeaveASteadyLeaderItsShortStalls() {
+    play(
+        shard -> {
+          SimNode leader = shard.leader();
+          Promise<Done> load = shard.world.start(() -> shard.offer(shard.outsider, 14_000));
+          shard.followers().forEach(follower -> shard.rob(follower, load));
+          shard.world.sleep(8000);
+          Runnable stalls =
+              () -> {
+                for (int i = 0; i < 5; i++) {
+                  shard.stall(List.of(leader), 120);
+                  shard.world.sleep(1000);
+                }
+              };
+          assertThat(shard.changesOfLeader(stalls)).isZero();
+          load.await();
+        });
+  }
+
+  @Test
+  void electionsAreRareWhenAllMembersOftenStall() {
+    play(
+        shard -> {
+          Promise<Done> load = shard.world.start(() -> shard.offer(shard.outsider, 16_000));
+          shard.followers().forEach(follower -> shard.rob(follower, load));
+          shard.rob(shard.leader(), load);
+          shard.world.sleep(6000);
+          assertThat(shard.changesOfLeader(load::await)).as("in 10 s").isLessThan(4);
+          shard.requireAllCommitted();
+        });
+  }
+
+  @Test
   void nobodyProbesUntilTheUpgradeIsFinished() {
     Seeds.run(
         1,
@@ -227,6 +260,17 @@ class TakeoverTest {
       nodes.forEach(SimNode::pause);
       world.sleep(millis);
       nodes.forEach(SimNode::resume);
+    }
+
+    /** Stalls the node for two fifths of the time, 20 to 300 ms at once. */
+    void rob(SimNode node, Promise<Done> until) {
+      world.start(
+          () -> {
+            while (!until.isDone()) {
+              world.sleep(world.random().nextInt(480));
+              stall(List.of(node), 20 + world.random().nextInt(280));
+            }
+          });
     }
 
     int changesOfLeader(Runnable during) {
