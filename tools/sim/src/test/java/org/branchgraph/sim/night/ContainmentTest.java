@@ -117,9 +117,6 @@ class ContainmentTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "some shards elect a leader half a second after the others; the reason is not traced",
-      failsWith = "the slowest edit while absent")
   void aMachineWithPackedLeadersFreezes() {
     absentMachine(4, SimNode::pause, SimNode::resume);
   }

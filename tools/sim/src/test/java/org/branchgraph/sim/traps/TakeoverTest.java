@@ -235,7 +235,7 @@ class TakeoverTest {
       return create(cluster.client(gateway).branch(main));
     }
 
-    /** A commit that was made twice would find its entity there, and fail. */
+    /** A commit that was made twice would find its entity there, and fail. A read follows. */
     private long create(SimBranch branch) {
       String entity = "gauge/" + begun++;
       long began = world.millis();
@@ -244,7 +244,13 @@ class TakeoverTest {
       tx.commit();
       created.add(entity);
       slowestMillis = Math.max(slowestMillis, world.millis() - began);
-      return world.millis() - began;
+      long took = world.millis() - began;
+      began = world.millis();
+      SimTransaction reader = begun % 2 == 0 ? branch.weak() : branch.strong();
+      assertThat(reader.get(entity)).isNotNull();
+      reader.rollback();
+      slowestMillis = Math.max(slowestMillis, world.millis() - began);
+      return took;
     }
 
     void requireAllCommitted() {

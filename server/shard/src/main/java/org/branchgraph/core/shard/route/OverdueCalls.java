@@ -10,7 +10,7 @@ import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 
 /**
- * Keeps a lane's calls from waiting for a leader that has fallen silent. When one is late, it asks
+ * Keeps a lane's calls from waiting for a node that has fallen silent. When one is late, it asks
  * who leads, which prompts the followers to elect another. Once they have, it gives the call up, as
  * its timeout would.
  */
@@ -22,7 +22,15 @@ final class OverdueCalls {
   /** A leader that has answered for its shard since is only making the call wait. */
   private static final long SILENCE_NANOS_MIN = 20_000_000;
 
-  private record Call(Peer peer, long sentNanos, Promise<?> reply) {}
+  /** Any replica can serve a read, so it leaves only one that answers nothing at all. */
+  private static final long READ_PATIENCE_NANOS = 80_000_000;
+
+  private record Call(Peer peer, long sentNanos, Promise<?> reply, boolean needsLeader) {
+    /** Whether its node has answered nothing for so long, while this call has waited. */
+    boolean isUnheardFor(long nanos, long now) {
+      return now - sentNanos >= nanos && !peer.wasHeardAfter(now - nanos);
+    }
+  }
 
   private final Lane lane;
   private final Feedback feedback;
@@ -37,8 +45,7 @@ final class OverdueCalls {
     timing = new Hedging(lane);
   }
 
-  /** For a call that has just been sent to the peer as the shard's leader. */
-  void watch(Peer peer, int shard, Promise<?> reply) {
+  void watch(Peer peer, int shard, Promise<?> reply, boolean needsLeader) {
     if (peer.isSelf || reply.isDone()) {
       return;
     }
@@ -49,7 +56,7 @@ final class OverdueCalls {
             unused -> {
               timing.noteReply(lane.nanos() - sentNanos);
               if (!reply.isDone()) {
-                add(shard, new Call(peer, sentNanos, reply));
+                add(shard, new Call(peer, sentNanos, reply, needsLeader));
               }
             });
   }
@@ -57,7 +64,7 @@ final class OverdueCalls {
   /** As {@link #watch}, for a call that is not late before so long. */
   void watchAfter(long millis, Peer peer, int shard, Promise<?> reply) {
     if (!peer.isSelf) {
-      lane.schedule(millis, new Grace(shard, new Call(peer, lane.nanos(), reply)));
+      lane.schedule(millis, new Grace(shard, new Call(peer, lane.nanos(), reply, true)));
     }
   }
 
@@ -99,8 +106,9 @@ final class OverdueCalls {
     List<Call> calls = byShard.get(shard);
     if (leadership.confirmed(now) instanceof Peer leader) {
       for (Call call : List.copyOf(calls)) {
-        if (!call.peer().equals(leader)) {
-          call.reply().fail(NO_REPLY.because(call.peer().node + " no longer leads shard " + shard));
+        if (!call.peer().equals(leader)
+            && (call.needsLeader() || call.isUnheardFor(READ_PATIENCE_NANOS, now))) {
+          call.reply().fail(NO_REPLY.because("no answer from " + call.peer().node));
         }
       }
     }
@@ -113,6 +121,11 @@ final class OverdueCalls {
     long waitedNanos = now - calls.getLast().sentNanos();
     if (!leadership.wasHeardAfter(now - Math.max(SILENCE_NANOS_MIN, waitedNanos / 2))) {
       search.pursue(shard);
+    }
+    for (Call call : calls) {
+      if (!call.needsLeader() && call.isUnheardFor(SILENCE_NANOS_MIN, now)) {
+        search.ask(call.peer(), shard);
+      }
     }
     long pause = waitedNanos / 1_000_000 / WAIT_PER_TICK;
     lane.schedule(Math.clamp(pause, TICK_MILLIS_MIN, TICK_MILLIS_MAX), () -> tick(shard));

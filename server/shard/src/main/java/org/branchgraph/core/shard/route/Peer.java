@@ -86,6 +86,10 @@ final class Peer {
     return isAlive(now - LATELY_NANOS);
   }
 
+  boolean wasHeardAfter(long nanos) {
+    return isAlive(nanos + TRUST_NANOS);
+  }
+
   boolean isAvoided(long now) {
     return now < avoidedUntilNanos;
   }

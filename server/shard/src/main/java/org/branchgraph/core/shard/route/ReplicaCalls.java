@@ -170,15 +170,14 @@ final class ReplicaCalls {
       long sentNanos = lane.nanos();
       Deadline oneTry = Router.oneTry(deadline, round, requestBytes);
       Promise<R> reply = sender.send(peer.node, oneTry);
-      if (patience != Patience.POOLED && peer.equals(feedback.leadership(shard).likely())) {
-        overdue.watch(peer, shard, reply);
-      }
       boolean timed =
           !reply.isDone()
               && (patience == Patience.HEDGED || patience == Patience.POOLED)
               && requestBytes <= HEDGED_BYTES_MAX;
       if (timed && mayHedge) {
-        hedging.doneOrLate(reply).onDone(unused -> hedgeUnlessDone(reply));
+        hedging.doneOrLate(reply).onDone(unused -> hedgeUnlessDone(peer, reply));
+      } else {
+        overdue.watch(peer, shard, reply, false);
       }
       reply.onDone(
           done -> {
@@ -192,10 +191,12 @@ final class ReplicaCalls {
           });
     }
 
-    private void hedgeUnlessDone(Promise<R> reply) {
+    private void hedgeUnlessDone(Peer peer, Promise<R> reply) {
       if (!reply.isDone() && hedging.mayHedge() && sendToOneOf(untried(), true)) {
         hedging.noteHedge();
       }
+      // The hedge may be refused, as by a follower that is behind.
+      overdue.watch(peer, shard, reply, false);
     }
 
     private void conclude(Peer peer, Promise<R> reply) {

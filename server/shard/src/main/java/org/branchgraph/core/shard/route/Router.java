@@ -338,7 +338,7 @@ public final class Router {
     if (method.equals(ShardCalls.DECIDE)) {
       overdue.watchAfter(DECISION_MILLIS, peer, shard, reply);
     } else if (!method.equals(ShardCalls.STATUS)) {
-      overdue.watch(peer, shard, reply);
+      overdue.watch(peer, shard, reply, true);
     }
     return reply;
   }
