@@ -30,13 +30,16 @@ final class FailureDetector {
   /** How often a stream's peer is probed anyway, which measures the round trip. */
   private static final long MEASURE_NANOS = 1000 * MILLISECOND;
 
-  /** Each verdict doubles the patience, and this much time halves it again. */
+  /** Each silence that is acted on doubles the patience, and this much time halves it again. */
   private static final long BACK_OFF_NANOS = 4000 * MILLISECOND;
 
   /** With more, the election timeout would come first. */
   private static final int DOUBLINGS_MAX = 6;
 
   private static final long STEP_MILLIS = 4;
+
+  /** A quiet group's successor has a longer ceiling to wait out, so haste would gain nothing. */
+  private static final long QUIET_WAIT_NANOS = 100 * MILLISECOND;
 
   /** A member that follows the peer. */
   interface Follower {
@@ -68,6 +71,7 @@ final class FailureDetector {
   private @Nullable Gap gap;
   private @Nullable Wait wait;
   private boolean silent;
+  private long silentSinceNanos;
 
   FailureDetector(Lane lane) {
     this.lane = lane;
@@ -76,9 +80,12 @@ final class FailureDetector {
     calmNanos = messageNanos;
   }
 
-  /** The follower has had a message from its leader. */
-  void heard(Follower follower) {
+  /** The follower has had a message from its leader, and the one before so long ago. */
+  void heard(Follower follower, long sinceLastNanos) {
     alive();
+    if (sinceLastNanos > GAP_NANOS_MAX) {
+      return;
+    }
     long now = lane.nanos();
     busy.add(follower);
     if (now - messageNanos < MILLISECOND) {
@@ -112,17 +119,46 @@ final class FailureDetector {
 
   /** Tells the follower if the peer does not answer now. */
   void doubt(Follower follower) {
-    doubting.add(follower);
     if (silent) {
-      follower.leaderSilent();
-    } else if (wait == null) {
+      tell(List.of(follower), doubting.isEmpty());
+    } else {
+      probe(follower);
+    }
+    doubting.add(follower);
+  }
+
+  /** For a caller, who asks again and again. The follower is told once the silence has lasted. */
+  void suspect(Follower follower) {
+    if (!silent) {
+      probe(follower);
+    } else if (lane.nanos() - silentSinceNanos >= QUIET_WAIT_NANOS) {
+      doubt(follower);
+    }
+  }
+
+  boolean awaitsAnswer() {
+    return silent || wait != null;
+  }
+
+  private void probe(Follower follower) {
+    if (wait == null) {
       wait = new Wait();
       lane.schedule(STEP_MILLIS, wait);
       follower.probe(lane.nanos());
     }
   }
 
-  private void alive() {
+  private void tell(List<Follower> followers, boolean first) {
+    if (first && !followers.isEmpty()) {
+      long now = lane.nanos();
+      long strain = Math.clamp(calmNanos - now, 0, DOUBLINGS_MAX * BACK_OFF_NANOS);
+      calmNanos = now + strain + BACK_OFF_NANOS;
+    }
+    followers.forEach(Follower::leaderSilent);
+  }
+
+  /** The peer has been heard. */
+  void alive() {
     wait = null;
     silent = false;
     doubting.clear();
@@ -180,9 +216,8 @@ final class FailureDetector {
       }
       wait = null;
       silent = true;
-      calmNanos = now + Math.clamp(calmNanos - now, 0, DOUBLINGS_MAX * BACK_OFF_NANOS);
-      calmNanos += BACK_OFF_NANOS;
-      List.copyOf(doubting).forEach(Follower::leaderSilent);
+      silentSinceNanos = now;
+      tell(List.copyOf(doubting), true);
     }
   }
 }

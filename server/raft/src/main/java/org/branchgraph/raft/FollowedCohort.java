@@ -23,7 +23,7 @@ final class FollowedCohort implements Cohort {
   private static final long SILENCE_NANOS_MAX = 375_000_000;
 
   /** A successor waits this out, so no more is reported. A read beyond it wakes its group. */
-  private static final long CEILING_LEAD = 200 * Stamps.MILLISECOND;
+  private static final long CEILING_LEAD = 225 * Stamps.MILLISECOND;
 
   private final long id;
   private final Lane lane;
@@ -90,7 +90,8 @@ final class FollowedCohort implements Cohort {
       List.copyOf(members).forEach(GroupMember::unquiesce);
       return false;
     }
-    if (recipient.clock() instanceof Clock clock) {
+    boolean doubted = recipient.driver().detectorOf(sender.getNode()).awaitsAnswer();
+    if (!doubted && recipient.clock() instanceof Clock clock) {
       own.keepAhead(clock, lane);
       reported = Math.max(reported, Math.min(own.durable(), clock.now() + CEILING_LEAD));
     }

@@ -82,7 +82,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public void doubtLeader() {
-    member.takeover().doubt();
+    member.takeover().suspect();
   }
 
   @Override

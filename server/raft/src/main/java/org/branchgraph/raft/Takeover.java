@@ -25,23 +25,30 @@ final class Takeover {
   /** Call it once the member has taken a message. */
   void stepped(Member sender) {
     if (Objects.equals(sender, member.leader()) && current() instanceof Following now) {
-      now.detector.heard(now);
+      long nanos = member.driver().lane().nanos();
+      now.detector.heard(now, nanos - now.heardNanos);
+      now.heardNanos = nanos;
     }
   }
 
   /** Returns whether the envelope was only for this, and so need not wake the member. */
   boolean receive(String node, Envelope envelope) {
-    if (envelope.hasEcho()) {
+    if (envelope.hasBeat()) {
+      member.driver().detectorOf(node).alive();
+    } else if (envelope.hasEcho()) {
       member.driver().detectorOf(node).echoed(envelope.getEcho());
     } else if (envelope.hasDoubt() || envelope.getMessage().getVoteRequest().getPreVote()) {
-      doubt();
+      if (current() instanceof Following now) {
+        now.detector.doubt(now);
+      }
     }
     return envelope.hasEcho() || envelope.hasDoubt();
   }
 
-  void doubt() {
+  /** A caller misses the leader. */
+  void suspect() {
     if (current() instanceof Following now) {
-      now.detector.doubt(now);
+      now.detector.suspect(now);
     }
   }
 
@@ -82,6 +89,7 @@ final class Takeover {
     private final Member leader;
     private final long term = member.raft().log().term();
     private final FailureDetector detector;
+    private long heardNanos = member.driver().lane().nanos();
 
     Following(Member leader) {
       this.leader = leader;
