@@ -60,7 +60,18 @@ class Cluster(Protocol):
 class Waiter:
     """Hands a reply to the calling thread. A bare lock costs a fraction of an Event."""
 
-    __slots__ = ("ended", "leaves_if_cut_off", "leaves_if_stalled", "listens", "number", "ready", "refusal", "reply", "sent_at", "size")
+    __slots__ = (
+        "ended",
+        "leaves_if_cut_off",
+        "leaves_if_stalled",
+        "listens",
+        "number",
+        "ready",
+        "refusal",
+        "reply",
+        "sent_at",
+        "size",
+    )
 
     def __init__(self, number: int, size: int = 0, listens: bool = False) -> None:
         self.number = number

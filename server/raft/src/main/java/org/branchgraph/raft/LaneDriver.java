@@ -235,7 +235,8 @@ final class LaneDriver {
   }
 
   private void heartbeat() {
-    boolean late = Math.floorMod(Math.floorDiv(lane.nanos(), 1_000_000), HEARTBEAT_MILLIS) > LATE_MILLIS;
+    boolean late =
+        Math.floorMod(Math.floorDiv(lane.nanos(), 1_000_000), HEARTBEAT_MILLIS) > LATE_MILLIS;
     lateHeartbeats = lateHeartbeats << 1 | (late ? 1 : 0);
     lane.onMultipleOf(HEARTBEAT_MILLIS, heartbeat);
     tick(true, ++heartbeats % HEARTBEATS_PER_SECOND == 0);
