@@ -55,7 +55,7 @@ public final class CollectorApi {
   }
 
   private String coordinator(Deadline deadline) {
-    return router.leaderOf(Coordinator.seat(catalog.view()), deadline);
+    return new Appointment(rpc, catalog, router).coordinator(deadline);
   }
 
   private <Q extends MessageLite, R extends MessageLite> Promise<R> send(

@@ -30,8 +30,7 @@ import org.branchgraph.core.shard.route.Router;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs passes, one at a time, and raises the horizon. Every node has one, and the job falls to the
- * leader of the first shard, which keeps it off the catalog's leader most of the time. One that has
+ * Runs passes, one at a time, and raises the horizon. Every node has one, and the {@link Appointment} says whose job it is. One that has
  * lost the job finishes its pass, unless that needs workers anew.
  */
 final class Coordinator {
@@ -56,6 +55,7 @@ final class Coordinator {
   private final Router router;
   private final PassRun.Factory runs;
   private final Lane lane;
+  private final Appointment appointment;
   private final Fences fences;
   private final Horizons horizons;
   private final PassLog log;
@@ -77,51 +77,32 @@ final class Coordinator {
     this.router = router;
     this.runs = runs;
     lane = rpc.lane();
+    appointment = new Appointment(rpc, catalog, router);
     fences = new Fences(rpc, catalog, clock);
     horizons = new Horizons(rpc.lane(), catalog, clock, fences);
     log = new PassLog(rpc.lane(), catalog);
     horizonRest = lane.deadline(0);
   }
 
-  /** The shard whose leader coordinates; 0 before the node has joined a cluster. */
-  static int seat(CatalogView catalog) {
-    for (int id = 1; catalog.version() > 0 && id < Stamps.ISSUERS; id++) {
-      if (catalog.shard(id) != null) {
-        return id;
-      }
-    }
-    return 0;
-  }
-
   void start() {
     rpc.serve(RUN, (slot, request) -> run(request));
     rpc.serve(STATUS, (slot, request) -> status());
-    whileSeated(this::startPassIfDue);
-    whileSeated(this::raiseHorizonIfDue);
-    whileSeated(this::buryIfDue);
+    lane.every(TICK_MILLIS, appointment::takeIfVacant);
+    whileAppointed(this::startPassIfDue);
+    whileAppointed(this::raiseHorizonIfDue);
+    whileAppointed(this::buryIfDue);
     lane.every(TICK_MILLIS, this::logRunningPass);
     lane.every(PROGRESS_MILLIS, () -> passes.stream().limit(1).forEach(PassRun::logProgress));
   }
 
-  private void whileSeated(Runnable job) {
+  private void whileAppointed(Runnable job) {
     lane.every(
         TICK_MILLIS,
         () -> {
-          int seat = seat(catalog.view());
-          String self = rpc.self();
-          if (clock.isAgreed()
-              && router.members(seat).contains(self)
-              && router.leaderOf(seat, lane.deadline(TICK_MILLIS)).equals(self)) {
+          if (clock.isAgreed() && appointment.isMine()) {
             job.run();
           }
         });
-  }
-
-  /** Not while the shard is without a leader, since nobody else has the job then. */
-  private boolean isDeposed() {
-    Promise<String> leader =
-        lane.spawn(() -> router.leaderOf(seat(catalog.view()), lane.deadline(TICK_MILLIS)));
-    return leader.settle() == null && !leader.await().equals(rpc.self());
   }
 
   private Pass run(RunPassRequest request) {
@@ -181,7 +162,7 @@ final class Coordinator {
   private void runPasses() {
     while (!passes.isEmpty()) {
       PassRun pass = passes.element();
-      pass.run(allClear, this::isDeposed, this::raiseHorizon);
+      pass.run(allClear, appointment::isAnothers, this::raiseHorizon);
       pass.logProgress();
       allClear = pass.allClear();
       if (!pass.isDryRun()) {

@@ -1,5 +1,9 @@
 package org.branchgraph.sim.collector;
 
+import org.branchgraph.core.shard.Replica;
+import com.google.common.collect.Maps;
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.collector.Scene.draw;
 
@@ -262,6 +266,121 @@ class ManyNodesTest {
                           : 0);
           assertThat(scene.collect().getCollected()).isEqualTo(2);
         });
+  }
+
+  @Test
+  void fenceHoldsThoughEveryPollMissesSomeNode() {
+    Scene.play(
+        2,
+        SimSpec.of(7).withRetention(Scene.RETENTION_MILLIS),
+        scene -> {
+          draw(scene.main, "a>b");
+          scene.age();
+          String coordinator = scene.status().getCoordinator();
+          List<String> others =
+              scene.cluster.nodes().stream()
+                  .map(SimNode::address)
+                  .filter(each -> !each.equals(coordinator))
+                  .toList();
+          Set<String> asked = new HashSet<>();
+          AtomicLong rounds = new AtomicLong();
+          scene
+              .world
+              .network()
+              .tap(
+                  (from, to, frame) -> {
+                    if (!Frames.calls(frame, "collector.fence")) {
+                      return 0;
+                    } else if (!asked.add(to)) {
+                      asked.retainAll(Set.of(to));
+                      rounds.incrementAndGet();
+                    }
+                    return to.equals(others.get((int) rounds.get() % others.size())) ? 1200 : 0;
+                  });
+          assertThat(scene.collect().getCollected()).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void coordinatorKeepsItsJobAndItsFindingsWhenTheFirstShardChangesLeader() {
+    Scene.play(
+        2,
+        SimSpec.of(5).withRetention(60_000),
+        scene -> {
+          draw(scene.main, "root>a");
+          scene.world.sleep(3000);
+          assertThat(scene.collect().getWorkers()).isOne();
+          SimNode first = scene.cluster.leaderOf(1);
+          first.pause();
+          scene.world.sleep(2000);
+          first.resume();
+          scene.world.sleep(300);
+          assertThat(scene.cluster.leaderOf(1)).isNotSameAs(first);
+
+          Pass pass = scene.collect();
+          assertThat(pass.getNode()).isEqualTo(first.address());
+          assertThat(pass.getWorkers()).as("it needs no mark").isZero();
+
+          first.crash();
+          assertThat(scene.without(first).collect().getNode()).isNotEqualTo(first.address());
+        });
+  }
+
+  @Test
+  void slowWorkerDelaysOnlyThePathsThroughIt() {
+    Scene.play(
+        2,
+        SMALL_HEAPS,
+        scene -> {
+          drawRiver(scene);
+          ripen(scene);
+          List<String> slow = new ArrayList<>();
+          scene
+              .world
+              .network()
+              .tap(
+                  (from, to, frame) -> {
+                    if (!Frames.calls(frame, "mark.reach")) {
+                      return 0;
+                    } else if (slow.isEmpty()) {
+                      slow.add(to);
+                    }
+                    return slow.contains(to) ? 200 : 2;
+                  });
+          Pass pass = scene.collect();
+          assertThat(pass.getWorkers()).isGreaterThan(4);
+          assertThat(seconds(pass, "trace")).as("in rounds it takes about 5 s").isLessThan(4.2);
+        });
+  }
+
+  @Test
+  void quietShardsShareAFewRoundsOfPruningAndStillPrune() {
+    int shards = 600;
+    Scene.play(
+        1,
+        SimSpec.of(3).withLanes(1).withRetention(4000).withShards(shards, 1),
+        scene -> {
+          draw(scene.main, "root>a");
+          scene.main.write(tx -> tx.set("a", Map.of("n", 1L)));
+          scene.main.write(tx -> tx.set("a", Map.of("n", 2L)));
+          scene.awaitStored("props", 1, key -> Keys.storedPart(key) == Part.PROP);
+          Map<Integer, Long> before = horizons(scene, shards);
+          scene.world.sleep(10_000);
+          assertThat(Maps.difference(before, horizons(scene, shards)).entriesDiffering())
+              .hasSizeBetween(1, shards / 2);
+        });
+  }
+
+  private static Map<Integer, Long> horizons(Scene scene, int shards) {
+    Map<Integer, Long> pruned = new HashMap<>();
+    for (int shard = 1; shard <= shards; shard++) {
+      for (SimNode node : scene.cluster.nodes()) {
+        if (node.gateway().router().replicaHere(shard) instanceof Replica replica) {
+          pruned.put(shard, replica.horizon().getPruned());
+        }
+      }
+    }
+    return pruned;
   }
 
   /** Each reach also links back upstream, as a later edit, so that the river is full of cycles. */

@@ -1,5 +1,12 @@
 package org.branchgraph.core.collector.fence;
 
+import static java.util.stream.Collectors.toSet;
+import java.util.function.Predicate;
+import org.branchgraph.core.catalog.HostNoise;
+import com.google.common.collect.Sets;
+import java.util.TreeSet;
+import java.util.HashSet;
+import java.util.Set;
 import static org.branchgraph.core.net.Exchange.CONTROL_SLOT;
 
 import com.google.common.collect.Maps;
@@ -41,31 +48,44 @@ public final class Fences {
   private static final long ANSWER_MILLIS = 1000;
   private static final long NOTICE_MILLIS = 2500;
   private static final long QUIET_COMMITS_PER_SECOND = 500;
+  private static final int BUSY_HOST_GRADES = 1;
+  private static final FenceReport NO_REPORT = FenceReport.getDefaultInstance();
   private static final long REPOLL_MILLIS = 50;
 
   /**
    * What a poll found.
    *
-   * @param stamp the fence that it set
    * @param answered those that are best given work come first
    * @param unheardSince nodes that did not answer have no transaction below this stamp
    */
-  public record Poll(long stamp, FenceReport report, List<String> answered, long unheardSince) {
-    /** No writable transaction of the branch has a snapshot below this, or will have. */
-    public long fenced(int branch) {
-      return Math.min(unheardSince, report.getWritersOrDefault(branch, stamp));
-    }
-
+  public record Poll(FenceReport report, List<String> answered, long unheardSince) {
     public long oldestSnapshot() {
       return Math.min(unheardSince, report.getOldestSnapshot());
     }
   }
 
+  /**
+   * @param settled the nodes that need not be asked again
+   */
+  private record Question(FenceRequest request, Set<String> settled) {}
+
+  /**
+   * @param stamp the fence that they set
+   * @param awaited all nodes that may have transactions, unless the catalog was not {@code current}
+   * @param oldestPossible no node has a transaction below this stamp
+   */
+  private record Answers(
+      long stamp,
+      Map<String, FenceReport> reports,
+      List<String> awaited,
+      boolean current,
+      long oldestPossible) {}
+
   private final Rpc rpc;
   private final Catalog catalog;
   private final Clock clock;
   private final Lane lane;
-  private final Batcher<FenceRequest, Poll> polls;
+  private final Batcher<Question, Answers> polls;
   private final Map<String, Long> heardNanos = new HashMap<>();
   private Deadline unbroken;
 
@@ -74,12 +94,18 @@ public final class Fences {
     this.catalog = catalog;
     this.clock = clock;
     lane = rpc.lane();
-    polls = new Batcher<>(lane, requests -> poll(together(requests)));
+    polls = new Batcher<>(lane, questions -> ask(together(questions)));
     unbroken = lane.deadline(0);
   }
 
   public Poll poll() {
-    return polls.submit(FenceRequest.getDefaultInstance()).await();
+    Answers answers = polls.submit(new Question(FenceRequest.getDefaultInstance(), Set.of())).await();
+    Map<String, FenceReport> reports = answers.reports();
+    boolean heardAll = answers.current() && reports.keySet().containsAll(answers.awaited());
+    return new Poll(
+        combine(List.copyOf(reports.values())),
+        quietFirst(reports),
+        heardAll ? Long.MAX_VALUE : answers.oldestPossible());
   }
 
   /**
@@ -92,13 +118,28 @@ public final class Fences {
     long fenced = await(branch, request, stamp, patience);
     long going = fenced >= stamp ? fenced : Math.min(fenced, overdue);
     FenceRequest notice = request.toBuilder().putSweeping(branch, going).build();
-    // Among hundreds of nodes, one is often late for a single poll.
     return Math.min(going, await(branch, notice, going, lane.deadline(NOTICE_MILLIS)));
   }
 
+  /**
+   * No writable transaction of the branch has a snapshot below the result, or will have. Among
+   * hundreds of nodes one is always late, so each counts with its best answer, and only those that
+   * fell short are asked again.
+   */
   private long await(int branch, FenceRequest request, long wanted, Deadline patience) {
+    Map<String, Long> best = new HashMap<>();
     while (true) {
-      long fenced = polls.submit(request).await().fenced(branch);
+      Set<String> settled = Set.copyOf(Maps.filterValues(best, stamp -> stamp >= wanted).keySet());
+      Answers answers = polls.submit(new Question(request, settled)).await();
+      answers
+          .reports()
+          .forEach(
+              (node, report) ->
+                  best.merge(node, report.getWritersOrDefault(branch, answers.stamp()), Math::max));
+      long fenced = answers.current() ? answers.stamp() : answers.oldestPossible();
+      for (String node : answers.awaited()) {
+        fenced = Math.min(fenced, best.getOrDefault(node, answers.oldestPossible()));
+      }
       if (fenced >= wanted || patience.passed()) {
         return fenced;
       }
@@ -106,17 +147,21 @@ public final class Fences {
     }
   }
 
-  private static FenceRequest together(List<FenceRequest> requests) {
+  private static Question together(List<Question> questions) {
     Map<Integer, Long> sweeping = new TreeMap<>();
+    Set<String> settled = new HashSet<>(questions.getFirst().settled());
     long stamp = 0;
-    for (FenceRequest request : requests) {
+    for (Question question : questions) {
+      FenceRequest request = question.request();
       request.getSweepingMap().forEach((branch, going) -> sweeping.merge(branch, going, Math::max));
       stamp = Math.max(stamp, request.getStamp());
+      settled.retainAll(question.settled());
     }
-    return FenceRequest.newBuilder().setStamp(stamp).putAllSweeping(sweeping).build();
+    return new Question(
+        FenceRequest.newBuilder().setStamp(stamp).putAllSweeping(sweeping).build(), settled);
   }
 
-  private Poll poll(FenceRequest request) {
+  private Answers ask(Question question) {
     if (unbroken.passed()) {
       // Another coordinator may have heard them meanwhile.
       heardNanos.clear();
@@ -125,46 +170,59 @@ public final class Fences {
     long began = lane.nanos();
     long oldestPossible = Ages.now(catalog, clock).ago(LIFETIME);
     Deadline deadline = lane.deadline(ANSWER_MILLIS);
-    boolean current = lane.spawn(() -> catalog.refresh(deadline)).settle() == null;
-    Map<String, Promise<FenceReport>> asked = new TreeMap<>();
-    for (String node : nodesWithClients()) {
-      asked.put(node, ask(node, request));
-    }
-    Map<String, Long> commitRates = new HashMap<>();
-    List<FenceReport> reports = new ArrayList<>();
     // An old copy of the catalog may lack a node that has joined, or come back.
-    long unheardSince = current ? Long.MAX_VALUE : oldestPossible;
-    for (Map.Entry<String, Promise<FenceReport>> each : asked.entrySet()) {
-      if (each.getValue().settle() == null) {
-        heardNanos.put(each.getKey(), began);
-        commitRates.put(each.getKey(), each.getValue().await().getCommitsPerSecond());
-        reports.add(each.getValue().await());
-      } else {
-        // A node that is cut off cannot be told from a dead one, and its clients may still read.
-        NodeRow row = catalog.view().get(CatalogTable.NODES, each.getKey());
-        boolean givenUp =
-            silentMillis(each.getKey(), began) > RETIRED_SILENCE_MILLIS
-                && (row == null || row.getRetiring());
-        unheardSince = givenUp ? unheardSince : oldestPossible;
-      }
+    boolean current = lane.spawn(() -> catalog.refresh(deadline)).settle() == null;
+    Set<String> awaited = new TreeSet<>(nodesWithClients());
+    heardNanos.keySet().retainAll(awaited);
+    Map<String, Promise<FenceReport>> asked = new TreeMap<>();
+    for (String node : Sets.difference(awaited, question.settled())) {
+      asked.put(node, ask(node, question.request()));
     }
-    heardNanos.keySet().retainAll(asked.keySet());
-    long mean = (long) commitRates.values().stream().mapToLong(Long::longValue).average().orElse(0);
-    return new Poll(
-        request.getStamp(), combine(reports), quietFirst(commitRates, mean), unheardSince);
+    Map<String, FenceReport> reports = new TreeMap<>();
+    asked.forEach(
+        (node, reply) -> {
+          if (reply.settle() == null) {
+            heardNanos.put(node, began);
+            reports.put(node, reply.await());
+          } else if (hasRetiredInSilence(node, began)) {
+            awaited.remove(node);
+          }
+        });
+    long stamp = question.request().getStamp();
+    return new Answers(stamp, reports, List.copyOf(awaited), current, oldestPossible);
+  }
+
+  /** A node that is cut off cannot be told from a dead one, and its clients may still read. */
+  private boolean hasRetiredInSilence(String node, long nanos) {
+    NodeRow row = catalog.view().get(CatalogTable.NODES, node);
+    return silentMillis(node, nanos) > RETIRED_SILENCE_MILLIS && (row == null || row.getRetiring());
   }
 
   /**
-   * The order is otherwise the same in every pass, since a node that is given work connects to most
-   * others. Those that serve their copysets' pooled reads come late.
+   * Work should neither wait for a noisy machine nor slow a busy one. The order is otherwise the
+   * same in every pass, since a node that is given work connects to most others. Those that serve
+   * their copysets' pooled reads come late.
    */
-  private static List<String> quietFirst(Map<String, Long> commitRates, long mean) {
-    long busy = Math.max(mean, QUIET_COMMITS_PER_SECOND);
-    return commitRates.entrySet().stream()
+  private List<String> quietFirst(Map<String, FenceReport> reports) {
+    double mean =
+        reports.values().stream().mapToLong(FenceReport::getCommitsPerSecond).average().orElse(0);
+    double limit = Math.max(mean, QUIET_COMMITS_PER_SECOND);
+    Predicate<String> isBusy = node -> reports.getOrDefault(node, NO_REPORT).getCommitsPerSecond() > limit;
+    CatalogView view = catalog.view();
+    Map<String, NodeRow> rows = view.rows(CatalogTable.NODES, "");
+    Set<String> busyHosts =
+        Maps.filterKeys(rows, isBusy::test).values().stream().map(NodeRow::getHost).collect(toSet());
+    Map<String, Integer> grades = new HashMap<>();
+    rows.forEach(
+        (node, row) ->
+            grades.put(
+                node,
+                HostNoise.grade(view, row) + (busyHosts.contains(row.getHost()) ? BUSY_HOST_GRADES : 0)));
+    return reports.keySet().stream()
         .sorted(
-            Comparator.comparing((Map.Entry<String, Long> node) -> node.getValue() > busy)
-                .thenComparing(Map.Entry::getKey, Router.POOLING_ORDER.reversed()))
-        .map(Map.Entry::getKey)
+            Comparator.<String, Boolean>comparing(isBusy::test)
+                .thenComparing(node -> grades.getOrDefault(node, Integer.MAX_VALUE))
+                .thenComparing(Router.POOLING_ORDER.reversed()))
         .toList();
   }
 

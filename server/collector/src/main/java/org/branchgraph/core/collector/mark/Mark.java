@@ -1,5 +1,8 @@
 package org.branchgraph.core.collector.mark;
 
+import static java.util.Objects.requireNonNull;
+import java.util.HashMap;
+import java.util.Map;
 import static org.branchgraph.core.collector.mark.MarkCalls.TIMEOUT_MILLIS;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
@@ -50,6 +53,9 @@ public final class Mark implements AutoCloseable {
   /** Those that a worker reports, such as a shard that it cannot read, which no revision cures. */
   private static final int PROBLEMS_MAX = 2;
 
+  /** Each takes up to 2 MB. */
+  private static final int PAGES_AHEAD = 8;
+
   private static final int REVISIONS_MIN = 4;
   private static final long REPOLL_MILLIS = 1000;
 
@@ -62,6 +68,7 @@ public final class Mark implements AutoCloseable {
   private final StepTimes times;
   private final long beganNanos;
   private final Gate repairs = Gate.oneAtATime();
+  private final Map<Integer, Promise<SuspectsPage>> firstPages = new HashMap<>();
   private MarkPlan plan;
 
   /** The last revision under which the trace ended. Only it may be asked about marks. */
@@ -126,6 +133,7 @@ public final class Mark implements AutoCloseable {
           plan.toBuilder()
               .setId(lane.random().nextLong())
               .clearRevision()
+              .clearTracing()
               .clearWorkers()
               .addAllWorkers(more)
               .build();
@@ -189,6 +197,7 @@ public final class Mark implements AutoCloseable {
     plan =
         plan.toBuilder()
             .setRevision(plan.getRevision() + 1)
+            .setTracing(stage != TraceStage.SHORTCUTS)
             .clearWorkers()
             .addAllWorkers(workers)
             .build();
@@ -317,14 +326,26 @@ public final class Mark implements AutoCloseable {
 
   /** A replacement numbers its vertices otherwise, so its list is taken from the start. */
   private SuspectsPage nextPage(MarkWorkers workers) {
-    listedVertices = listedRevision == workers.plan().getRevision() ? listedVertices : 0;
-    listedRevision = workers.plan().getRevision();
+    if (listedRevision != workers.plan().getRevision()) {
+      listedRevision = workers.plan().getRevision();
+      listedVertices = 0;
+      firstPages.clear();
+    }
+    if (listedVertices > 0) {
+      return suspects(workers, listedWorkers, listedVertices).await();
+    }
+    // Most workers have one page, and asking them in turn would add up all their delays.
+    int end = Math.min(workerCount(), listedWorkers + PAGES_AHEAD);
+    for (int worker = listedWorkers; worker < end; worker++) {
+      firstPages.computeIfAbsent(worker, each -> suspects(workers, each, 0));
+    }
+    return requireNonNull(firstPages.remove(listedWorkers)).await();
+  }
+
+  private static Promise<SuspectsPage> suspects(MarkWorkers workers, int worker, int from) {
     SuspectsRequest request =
-        SuspectsRequest.newBuilder()
-            .setMark(workers.share(listedWorkers))
-            .setFrom(listedVertices)
-            .build();
-    return workers.call(listedWorkers, MarkCalls.SUSPECTS, request).await();
+        SuspectsRequest.newBuilder().setMark(workers.share(worker)).setFrom(from).build();
+    return workers.call(worker, MarkCalls.SUSPECTS, request);
   }
 
   /** See {@link MarkWorkers#unmarked}. */

@@ -66,6 +66,13 @@ final class MarkShare {
   private final Promise<Done> loaded = new Promise<>();
   private final Promise<Parts> parts;
   private final Gate turns = Gate.oneAtATime();
+  private final List<Sightings> inbox = new ArrayList<>();
+  private final Outbox outbox;
+  private int inboxCount;
+
+  /** Something has arrived or been delivered. */
+  private Promise<Done> news = new Promise<>();
+
   private MarkPlan plan;
   private Promise<Done> working;
   private int stage;
@@ -80,6 +87,7 @@ final class MarkShare {
     this.plan = plan;
     this.bytesMax = bytesMax;
     memory = heap.open();
+    outbox = new Outbox(lane, (worker, batch) -> send(MarkCalls.REACH, worker, batch), this::wake);
     index = plan.getWorkersList().indexOf(rpc.self());
     firstRevision = plan.getRevision();
     lateness = firstRevision == 0 ? Lateness.fromNow(lane) : Lateness.utmost(lane);
@@ -134,16 +142,27 @@ final class MarkShare {
     return state.setIdle(working.isDone()).build();
   }
 
+  /** The sender does not wait for the trace, unless too much has gathered. */
   Empty reach(Sightings sightings) {
-    boolean slow = isMany(sightings) || sightings.getStageValue() > stage;
-    whenLoaded(slow, mine -> mine.trace.reach(sightings));
-    stage = Math.max(stage, sightings.getStageValue());
+    loaded.await(lane.deadline(TIMEOUT_MILLIS / 2), "another worker's scan");
+    requireRunning();
+    if (inboxCount > STEPS_OFFLOADED) {
+      inTurn(true, mine -> mine.trace.reach(sightings));
+    } else {
+      inbox.add(sightings);
+      inboxCount += sightings.getEntitiesCount();
+    }
     state.setDeliveries(state.getDeliveries() + 1);
     reachedMore = true;
+    wake();
     if (working.isDone() && working.failure() == null) {
       working = lane.start(this::trace);
     }
     return Empty.getDefaultInstance();
+  }
+
+  private void wake() {
+    news.complete(Done.DONE);
   }
 
   Sightings ancestorsOf(Sightings asked) {
@@ -209,7 +228,7 @@ final class MarkShare {
     inTurn(true, mine -> mine.graph.join(doubles));
     state.setLoaded(true);
     loaded.complete(Done.DONE);
-    if (shared) {
+    if (shared && !plan.getTracing()) {
       findShortcuts();
     }
     if (firstRevision > 0) {
@@ -301,13 +320,36 @@ final class MarkShare {
     while (true) {
       reachedMore = false;
       long pending = inTurn(false, mine -> noteProgress(mine.trace));
-      if (pending == 0 && !reachedMore) {
+      outbox.requireNothingLost();
+      boolean hasWork = pending > 0 || reachedMore || !inbox.isEmpty();
+      if (hasWork && !outbox.isFull()) {
+        step(pending);
+      } else if (outbox.isEmpty()) {
         return;
+      } else {
+        news = new Promise<>();
+        news.await();
       }
-      boolean slow = !shared || pending > STEPS_ON_LANE / 4;
-      int steps = slow ? STEPS_OFFLOADED : STEPS_ON_LANE;
-      sendAll(MarkCalls.REACH, inTurn(slow, mine -> mine.trace.follow(steps)));
     }
+  }
+
+  private void step(long pending) {
+    List<Sightings> arrived = List.copyOf(inbox);
+    boolean slow = !shared || pending > STEPS_ON_LANE / 4 || inboxCount > STEPS_ON_LANE;
+    inbox.clear();
+    inboxCount = 0;
+    for (Sightings each : arrived) {
+      slow |= each.getStageValue() > stage;
+      stage = Math.max(stage, each.getStageValue());
+    }
+    int steps = slow ? STEPS_OFFLOADED : STEPS_ON_LANE;
+    inTurn(
+            slow,
+            mine -> {
+              arrived.forEach(mine.trace::reach);
+              return mine.trace.follow(steps);
+            })
+        .forEach(outbox::add);
   }
 
   /** Returns what is {@linkplain Trace#pending pending}. */
@@ -321,11 +363,14 @@ final class MarkShare {
       Method<Sightings, R> method, Map<Integer, Sightings.Builder> batches) {
     List<Promise<R>> answers = new ArrayList<>();
     batches.forEach(
-        (worker, batch) -> {
-          batch.getMarkBuilder().setId(plan.getId()).setWorker(worker);
-          answers.add(lane.spawn(() -> deliver(worker, method, batch.build())));
-        });
+        (worker, batch) -> answers.add(lane.spawn(() -> send(method, worker, batch))));
     return Promise.awaitAll(answers);
+  }
+
+  private <R extends MessageLite> R send(
+      Method<Sightings, R> method, int worker, Sightings.Builder batch) {
+    batch.getMarkBuilder().setId(plan.getId()).setWorker(worker);
+    return deliver(worker, method, batch.build());
   }
 
   /** Tries until the worker answers, or the node that has replaced it. */

@@ -18,6 +18,9 @@ import org.branchgraph.core.shard.route.Router;
 public final class Naming {
   private static final int NAMES_PER_CALL = 2000;
 
+  /** With thousands of shards each has few names, and the time goes to waiting for slow nodes. */
+  private static final int CALLS_AT_ONCE = 512;
+
   private record Question(int shard, List<Long> entities) {}
 
   private Naming() {}
@@ -32,7 +35,7 @@ public final class Naming {
                 Parallel.map(
                     lane,
                     lane.offload(() -> questions(map, layer, entities)).await(),
-                    Math.clamp(4L * map.shardsOf(layer).size(), 1, MarkCalls.AT_ONCE),
+                    Math.clamp(4L * map.shardsOf(layer).size(), 1, CALLS_AT_ONCE),
                     question -> ask(router, layer, question)));
     return lane.offload(() -> inOrder(answers, entities)).await();
   }

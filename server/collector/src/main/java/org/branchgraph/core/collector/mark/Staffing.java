@@ -20,7 +20,7 @@ public record Staffing(String self, long bytesEach, Supplier<List<String>> candi
   private static final long QUICK_BYTES = 16 << 20;
 
   /** Messages grow with the square of the workers, so more are taken only for their memory. */
-  private static final int WORKERS_FOR_SPEED_MAX = 48;
+  private static final int WORKERS_FOR_SPEED_MAX = 24;
 
   private static final int SHARES_PER_BUDGET = 4;
 
