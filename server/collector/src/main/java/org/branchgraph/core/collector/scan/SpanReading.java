@@ -37,9 +37,9 @@ public final class SpanReading {
   private static final int SPANS_BESIDE_CLIENTS = 400;
 
   /** What the shards and this node spend together, by the profile of a sweep. */
-  private static final long NANOS_PER_SPAN = 15_000;
+  private static final long NANOS_PER_SPAN = 25_000;
 
-  private static final long NANOS_PER_RECORD = 4000;
+  private static final long NANOS_PER_RECORD = 7000;
 
   private static final long CALL_MILLIS = 15_000;
 

@@ -40,7 +40,7 @@ public record BranchAccess(
   private static final int WRITES_PER_MILLI = 10;
 
   /** On this node and all replicas together. */
-  private static final long NANOS_PER_WRITE = 20_000;
+  private static final long NANOS_PER_WRITE = 35_000;
 
   Lane lane() {
     return rpc.lane();
