@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says which node coordinates collection. The leader of the first shard takes the job, which keeps
- * it off the catalog's leader most of the time, and keeps it when it no longer leads: leaders change
- * more often than a large pass ends. A later leader takes it from one that fails.
+ * it off the catalog's leader most of the time, and keeps it when it no longer leads: leaders
+ * change more often than a large pass ends. A later leader takes it from one that fails.
  */
 record Appointment(Rpc rpc, Catalog catalog, Router router) {
   /** One row: the coordinator's peer address. Without it, the leader of the first shard is that. */

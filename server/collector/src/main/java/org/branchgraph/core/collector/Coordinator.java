@@ -30,8 +30,9 @@ import org.branchgraph.core.shard.route.Router;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs passes, one at a time, and raises the horizon. Every node has one, and the {@link Appointment} says whose job it is. One that has
- * lost the job finishes its pass, unless that needs workers anew.
+ * Runs passes, one at a time, and raises the horizon. Every node has one, and the {@link
+ * Appointment} says whose job it is. One that has lost the job finishes its pass, unless that needs
+ * workers anew.
  */
 final class Coordinator {
   static final Method<RunPassRequest, Pass> RUN =

@@ -1,26 +1,25 @@
 package org.branchgraph.core.collector.fence;
 
 import static java.util.stream.Collectors.toSet;
-import java.util.function.Predicate;
-import org.branchgraph.core.catalog.HostNoise;
-import com.google.common.collect.Sets;
-import java.util.TreeSet;
-import java.util.HashSet;
-import java.util.Set;
 import static org.branchgraph.core.net.Exchange.CONTROL_SLOT;
 
 import com.google.common.collect.Maps;
-import java.util.ArrayList;
+import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.HostNoise;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.cluster.recovery.LeaseStops;
 import org.branchgraph.core.net.Rpc;
@@ -99,7 +98,8 @@ public final class Fences {
   }
 
   public Poll poll() {
-    Answers answers = polls.submit(new Question(FenceRequest.getDefaultInstance(), Set.of())).await();
+    Answers answers =
+        polls.submit(new Question(FenceRequest.getDefaultInstance(), Set.of())).await();
     Map<String, FenceReport> reports = answers.reports();
     boolean heardAll = answers.current() && reports.keySet().containsAll(answers.awaited());
     return new Poll(
@@ -207,17 +207,21 @@ public final class Fences {
     double mean =
         reports.values().stream().mapToLong(FenceReport::getCommitsPerSecond).average().orElse(0);
     double limit = Math.max(mean, QUIET_COMMITS_PER_SECOND);
-    Predicate<String> isBusy = node -> reports.getOrDefault(node, NO_REPORT).getCommitsPerSecond() > limit;
+    Predicate<String> isBusy =
+        node -> reports.getOrDefault(node, NO_REPORT).getCommitsPerSecond() > limit;
     CatalogView view = catalog.view();
     Map<String, NodeRow> rows = view.rows(CatalogTable.NODES, "");
     Set<String> busyHosts =
-        Maps.filterKeys(rows, isBusy::test).values().stream().map(NodeRow::getHost).collect(toSet());
+        Maps.filterKeys(rows, isBusy::test).values().stream()
+            .map(NodeRow::getHost)
+            .collect(toSet());
     Map<String, Integer> grades = new HashMap<>();
     rows.forEach(
         (node, row) ->
             grades.put(
                 node,
-                HostNoise.grade(view, row) + (busyHosts.contains(row.getHost()) ? BUSY_HOST_GRADES : 0)));
+                HostNoise.grade(view, row)
+                    + (busyHosts.contains(row.getHost()) ? BUSY_HOST_GRADES : 0)));
     return reports.keySet().stream()
         .sorted(
             Comparator.<String, Boolean>comparing(isBusy::test)

@@ -362,8 +362,7 @@ final class MarkShare {
   private <R extends MessageLite> List<R> sendAll(
       Method<Sightings, R> method, Map<Integer, Sightings.Builder> batches) {
     List<Promise<R>> answers = new ArrayList<>();
-    batches.forEach(
-        (worker, batch) -> answers.add(lane.spawn(() -> send(method, worker, batch))));
+    batches.forEach((worker, batch) -> answers.add(lane.spawn(() -> send(method, worker, batch))));
     return Promise.awaitAll(answers);
   }
 
