@@ -289,6 +289,7 @@ public final class Plan {
   void move(Census.Group group, @Nullable Member leaving, Seat to, String reason) {
     noteCopy(group, leaving, to);
     to.rowChanged = true;
+    to.rowChangedByJoiners = true;
     String from = leaving == null ? "" : " from " + seat(leaving).node.getName();
     decide(
         group,
@@ -419,6 +420,7 @@ public final class Plan {
 
   private void rewrite(NodeRow node, String description, NodeRow.Builder next) {
     seat(node).rowChanged = true;
+    seat(node).rowChangedByJoiners = false;
     steps.add(
         new Step(
             description,

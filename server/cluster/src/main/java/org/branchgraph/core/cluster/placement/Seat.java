@@ -66,6 +66,9 @@ public final class Seat {
   /** The plan changes its row, which one update can do only once. */
   boolean rowChanged;
 
+  /** By new members alone. They all change it alike, and share an incarnation, as founders do. */
+  boolean rowChangedByJoiners;
+
   Seat(NodeRow node, Census census, boolean returning, Machine machine) {
     this.node = node;
     this.machine = machine;
@@ -136,7 +139,7 @@ public final class Seat {
   }
 
   boolean canReceive(Census.Group group) {
-    return available && receiving < copiesMax(group) && !rowChanged;
+    return available && receiving < copiesMax(group) && (!rowChanged || (rowChangedByJoiners && !group.isWhole()));
   }
 
   private static int copiesMax(Census.Group group) {

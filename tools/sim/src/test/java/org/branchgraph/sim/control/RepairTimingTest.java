@@ -3,6 +3,9 @@ package org.branchgraph.sim.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.control.Checks.create;
 
+import org.branchgraph.core.shard.Replica;
+import org.junit.jupiter.api.Test;
+import java.util.function.IntSupplier;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -10,7 +13,8 @@ import org.branchgraph.sim.SimSpec;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class PatienceTest {
+/** When a node's replicas are rebuilt. */
+class RepairTimingTest {
   private static final SimSpec SPEC =
       SimSpec.of(4)
           .withShards(1, 1)
@@ -38,6 +42,25 @@ class PatienceTest {
           }
 
           assertThat(world.millis() - began).isBetween(least, most);
+        });
+  }
+
+  @Test
+  void sixCopiesToAnEmptyNodeBeginTogether() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3).withShards(8, 1));
+          create(cluster.client().branch("main"), "e", 200);
+          SimNode empty = cluster.bystander();
+          empty.wipe();
+          empty.start();
+          IntSupplier shards = () -> Replica.stored(empty.host().store()).size();
+
+          world.await("the first shard", 60_000, () -> shards.getAsInt() > 0);
+          world.sleep(2500);
+
+          assertThat(shards.getAsInt()).isGreaterThanOrEqualTo(5);
         });
   }
 }
