@@ -3,13 +3,13 @@ package org.branchgraph.sim.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.control.Checks.create;
 
-import org.branchgraph.core.shard.Replica;
-import org.junit.jupiter.api.Test;
 import java.util.function.IntSupplier;
+import org.branchgraph.core.shard.Replica;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

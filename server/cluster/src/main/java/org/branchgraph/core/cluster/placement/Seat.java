@@ -139,7 +139,9 @@ public final class Seat {
   }
 
   boolean canReceive(Census.Group group) {
-    return available && receiving < copiesMax(group) && (!rowChanged || (rowChangedByJoiners && !group.isWhole()));
+    return available
+        && receiving < copiesMax(group)
+        && (!rowChanged || (rowChangedByJoiners && !group.isWhole()));
   }
 
   private static int copiesMax(Census.Group group) {
