@@ -55,7 +55,8 @@ public final class ForkRounds {
 
   private static final int BARRIER_SHARDS_MAX = 16;
   private static final long STREAM_GAP_NANOS = 2_000_000_000;
-  private static final long ROUND_MILLIS = 2000;
+  private static final long ROUND_MILLIS = 5000;
+  private static final long LEADER_CHECK_MILLIS = 500;
 
   /** Beyond the lead. A node that is later holds up no further round until it has answered. */
   private static final long NODE_MILLIS = 200;
@@ -99,7 +100,12 @@ public final class ForkRounds {
     // Not through the router, which would blame that node for a shard that holds the round up.
     Promise<Stamped> reply =
         router.rpc().relays().call(leader, first, JOIN, request, deadline.halfWithin(ROUND_MILLIS));
-    return reply.settle() == null ? reply.await().getStamp() : 0;
+    while (!reply.endsBy(lane.deadline(LEADER_CHECK_MILLIS))) {
+      if (!leader.equals(router.lastLeaderOf(first))) {
+        return 0;
+      }
+    }
+    return reply.failure() == null ? reply.await().getStamp() : 0;
   }
 
   private Promise<Stamped> join(LayerStamp request) {

@@ -28,6 +28,9 @@ final class CatalogPoller {
   /** A stream of forks would otherwise wake every node of a large cluster for each of them. */
   private static final long RELAYED_POLL_MILLIS_MIN = 300;
 
+  /** In a cluster with relays, which would otherwise each get an answer for each change. */
+  private static final long LEADER_POLL_MILLIS_MIN = 50;
+
   private final Rpc rpc;
   private final Lane lane;
   private final StoredCatalog copy;
@@ -87,7 +90,7 @@ final class CatalogPoller {
         return;
       }
       Deadline deadline = lane.deadline(Bulletin.POLL_MILLIS);
-      Deadline nextPoll = lane.deadline(RELAYED_POLL_MILLIS_MIN);
+      Deadline nextPoll = lane.deadline(pollMillisMin(parent));
       long asked = lane.nanos();
       if (parent == null) {
         service.followLeader(POLL_LEADER, deadline);
@@ -96,10 +99,17 @@ final class CatalogPoller {
       }
       askedNanos = asked;
       freshUntil = lane.deadline(Bulletin.POLL_MILLIS);
-      if (parent != null && !nextPoll.passed()) {
+      if (!nextPoll.passed()) {
         lane.sleep(nextPoll.millisLeft());
       }
     }
+  }
+
+  private long pollMillisMin(@Nullable String parent) {
+    if (parent != null) {
+      return RELAYED_POLL_MILLIS_MIN;
+    }
+    return copy.current().rows(CatalogTable.NODES, "").size() > FAN_OUT ? LEADER_POLL_MILLIS_MIN : 0;
   }
 
   /** Null for the leader. */

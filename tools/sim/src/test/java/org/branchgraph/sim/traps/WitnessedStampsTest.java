@@ -1,5 +1,8 @@
 package org.branchgraph.sim.traps;
 
+import org.branchgraph.core.shard.witness.PanelCalls;
+import org.branchgraph.api.MergesGrpc;
+import org.branchgraph.api.MergeRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.client.ClientError.codeOf;
 import static org.branchgraph.sim.traps.WideMain.IDS;
@@ -78,13 +81,89 @@ class WitnessedStampsTest {
           wide.pushAhead(wide.cluster.node(0), id, 20 * Stamps.SECOND);
           long earlier = set(wide.main, id, 1);
           wide.awaitWitnesses();
-          assertThat(look(wide.main, apartFrom(wide, READ, id))).isGreaterThanOrEqualTo(earlier);
+          SimBranch other = wide.via(wide.cluster.node(1));
+          assertThat(look(other, apartFrom(wide, READ, id))).isGreaterThanOrEqualTo(earlier);
 
           wide.cluster.splitAt(Keys.position(wide.main.id(), Keys.header(id)));
           wide.pushAhead(wide.cluster.node(0), id, 25 * Stamps.SECOND);
           long later = set(wide.main, id, 2);
-          assertThat(look(wide.main, READ)).isGreaterThanOrEqualTo(later);
+          assertThat(look(other, READ)).isGreaterThanOrEqualTo(later);
         });
+  }
+
+  @Test
+  void soDoesAMergeInPieces() {
+    Seeds.run(
+        2,
+        world -> {
+          WideMain wide = new WideMain(world, 6, 18);
+          String id = apartFrom(wide, READ);
+          SimBranch fork = wide.main.fork("fork");
+          fork.write(tx -> tx.set(id, Map.of("level", 1, "flow", 2, "depth", 3)));
+          wide.awaitWitnesses();
+          wide.pushAhead(wide.cluster.node(0), id, 2 * Stamps.SECOND);
+          MergeRequest merge =
+              MergeRequest.newBuilder().setSource("fork").setTarget("main").setPieceRecords(1).build();
+          long merged = wide.cluster.client().call(MergesGrpc.getMergeMethod(), merge).getStamp();
+          assertThat(look(wide.via(wide.cluster.node(1)), READ)).isGreaterThanOrEqualTo(merged);
+        });
+  }
+
+  @Test
+  void aLeaderThatHasNotHeardOfThePanelTellsItAllTheSame() {
+    Seeds.run(
+        2,
+        world -> {
+          WideMain wide = new WideMain(world, 6, 18);
+          String id = ledByOtherThan(wide, wide.cluster.leaderOf(0));
+          SimNode leader = wide.cluster.leaderOf(wide.shardOf(id));
+          SimBranch main = wide.via(wide.cluster.leaderOf(0));
+          wide.cluster.starveOfCatalog(leader);
+          world.sleep(2500);
+          for (int i = 0; i < 10; i++) {
+            look(main, READ);
+            world.sleep(300);
+          }
+          assertThat(leader.gateway().catalog().view().get(PanelCalls.PANEL, "")).isNull();
+          assertThat(wide.panel()).isNotNull();
+          requireHoldsACommitAhead(wide, id, main);
+        });
+  }
+
+  @Test
+  void aKeeperThatCannotReachThePanelDoesNotEndIt() {
+    Seeds.run(
+        2,
+        world -> {
+          WideMain wide = new WideMain(world, 6, 18);
+          wide.awaitWitnesses();
+          SimNode keeper = wide.cluster.leaderOf(0);
+          String id = ledByOtherThan(wide, keeper);
+          SimNode leader = wide.cluster.leaderOf(wide.shardOf(id));
+          SimNode gateway = world.pick(others(wide, List.of(keeper, leader)));
+          SimBranch main = wide.via(gateway);
+          wide.cluster.starveOfCatalog(gateway);
+          dropWitnessCalls(world, keeper.address()::equals);
+          world.sleep(5000);
+          requireHoldsACommitAhead(wide, id, main);
+        });
+  }
+
+  private static String ledByOtherThan(WideMain wide, SimNode node) {
+    return IDS.stream()
+        .filter(id -> wide.shardOf(id) != wide.shardOf(READ))
+        .filter(id -> wide.cluster.leaderOf(wide.shardOf(id)) != node)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void requireHoldsACommitAhead(WideMain wide, String id, SimBranch reader) {
+    SimNode leader = wide.cluster.leaderOf(wide.shardOf(id));
+    wide.pushAhead(leader, id, 2 * Stamps.SECOND);
+    long earlier = set(wide.via(leader), id, 1);
+    SimTransaction tx = reader.strong();
+    tx.get(READ);
+    assertThat(tx.snapshot()).isGreaterThanOrEqualTo(earlier);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.branchgraph.core.shard.witness;
 
+import org.branchgraph.core.catalog.HostNoise;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.protobuf.Int64Value;
@@ -222,14 +223,16 @@ public final class PanelKeeper {
 
   /**
    * The catalog's members come first, so that the side of a cut which has the catalog can commit.
-   * Nodes on hosts of their own follow.
+   * Nodes on quiet hosts of their own follow.
    */
   private List<String> candidates(CatalogView view) {
     List<String> members = catalogNodes(view);
     List<NodeRow> nodes = new ArrayList<>(view.rows(CatalogTable.NODES, "").values());
     nodes.removeIf(node -> node.getAbsent() || node.getRetiring());
     Collections.shuffle(nodes, lane.random());
-    nodes.sort(Comparator.comparing(node -> !members.contains(node.getAddress())));
+    nodes.sort(
+        Comparator.comparing((NodeRow node) -> !members.contains(node.getAddress()))
+            .thenComparing(node -> HostNoise.grade(view, node)));
     Set<String> hosts = new HashSet<>();
     List<NodeRow> best = new ArrayList<>();
     for (NodeRow node : nodes) {
