@@ -17,6 +17,9 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [stuck-and-wide-commits](design/stuck-and-wide-commits.md) | Commits that meet a stuck shard, or have thousands |
 | [shared-leases](design/shared-leases.md) | Sharing a hot entity among its readers |
 | [stamps-on-demand](design/stamps-on-demand.md) | Who pays for a strong snapshot's stamp: the program that looks at it |
+| [witnesses](design/witnesses.md) | A strong stamp in four calls, however many shards, without a timer |
+| [fork-rounds](design/fork-rounds.md) | Forks of thousands of shards with one call to each node, and no log entry |
+| [hot-entity-turn](design/hot-entity-turn.md) | From six round trips to four for each transaction on one busy entity |
 | [freshness](design/freshness.md) | When a weak snapshot may be stale |
 | [reads-and-later-edits](design/reads-and-later-edits.md) | Which of its transaction's edits a read of several pages sees |
 | [indexes](design/indexes.md) | Indexes are supersets in memory |

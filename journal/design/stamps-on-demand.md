@@ -1,5 +1,7 @@
 # Stamps on demand
 
+> [Witnesses](witnesses.md) have since made a look cheap on many shards. Stamps on demand stay, since they spare the writers when nobody looks.
+
 ## The problem
 
 A strong snapshot's stamp must hold every commit that was acknowledged before the transaction began, whatever the clocks say. Release 0.4.1 [saw to that](../bugs/transactions/strong-snapshot-trails-a-commit.md) by asking every leader of the branch beside each first read.
