@@ -109,7 +109,9 @@ final class CatalogPoller {
     if (parent != null) {
       return RELAYED_POLL_MILLIS_MIN;
     }
-    return copy.current().rows(CatalogTable.NODES, "").size() > FAN_OUT ? LEADER_POLL_MILLIS_MIN : 0;
+    return copy.current().rows(CatalogTable.NODES, "").size() > FAN_OUT
+        ? LEADER_POLL_MILLIS_MIN
+        : 0;
   }
 
   /** Null for the leader. */

@@ -1,9 +1,9 @@
 package org.branchgraph.sim.control;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.branchgraph.core.shard.witness.PanelCalls;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;

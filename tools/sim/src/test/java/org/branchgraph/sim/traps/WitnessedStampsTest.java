@@ -1,8 +1,5 @@
 package org.branchgraph.sim.traps;
 
-import org.branchgraph.core.shard.witness.PanelCalls;
-import org.branchgraph.api.MergesGrpc;
-import org.branchgraph.api.MergeRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.client.ClientError.codeOf;
 import static org.branchgraph.sim.traps.WideMain.IDS;
@@ -15,11 +12,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.MergesGrpc;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.witness.PanelCalls;
 import org.branchgraph.core.shard.witness.StampWitness;
 import org.branchgraph.sim.Nemesis;
 import org.branchgraph.sim.Nemesis.Fault;
@@ -103,7 +103,11 @@ class WitnessedStampsTest {
           wide.awaitWitnesses();
           wide.pushAhead(wide.cluster.node(0), id, 2 * Stamps.SECOND);
           MergeRequest merge =
-              MergeRequest.newBuilder().setSource("fork").setTarget("main").setPieceRecords(1).build();
+              MergeRequest.newBuilder()
+                  .setSource("fork")
+                  .setTarget("main")
+                  .setPieceRecords(1)
+                  .build();
           long merged = wide.cluster.client().call(MergesGrpc.getMergeMethod(), merge).getStamp();
           assertThat(look(wide.via(wide.cluster.node(1)), READ)).isGreaterThanOrEqualTo(merged);
         });

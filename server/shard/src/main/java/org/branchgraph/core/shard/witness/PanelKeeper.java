@@ -1,6 +1,5 @@
 package org.branchgraph.core.shard.witness;
 
-import org.branchgraph.core.catalog.HostNoise;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.protobuf.Int64Value;
@@ -18,6 +17,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClusterVersion;
+import org.branchgraph.core.catalog.HostNoise;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.RevivalLog;
 import org.branchgraph.core.catalog.Shard;
