@@ -129,8 +129,12 @@ final class ChangeLog implements AutoCloseable {
 
   /** As it was appended. */
   byte[] value(int change) {
-    byte[] value = new byte[bytes.getInt(offset(change) + VALUE_LENGTH)];
-    bytes.get(offset(change) + HEADER_BYTES + keyLength(change), value);
+    return value(change, 0, bytes.getInt(offset(change) + VALUE_LENGTH));
+  }
+
+  byte[] value(int change, int from, int length) {
+    byte[] value = new byte[length];
+    bytes.get(offset(change) + HEADER_BYTES + keyLength(change) + from, value);
     return value;
   }
 

@@ -22,15 +22,22 @@ final class ContentSource extends SortedSource {
   byte[] value() {
     byte[] stored = places.value();
     return Place.decode(stored) instanceof Place place
-        ? PackedContent.unpack(packs.read(place))
+        ? packs.readContent(place)
         : Place.inlineContent(stored);
   }
 
   @Override
   byte[] packedValue() {
     return Place.decode(places.value()) instanceof Place place
-        ? packs.read(place)
+        ? packs.readPacked(place)
         : super.packedValue();
+  }
+
+  @Override
+  void verifyValue() {
+    if (Place.decode(places.value()) instanceof Place place) {
+      packs.verify(place);
+    }
   }
 
   @Override

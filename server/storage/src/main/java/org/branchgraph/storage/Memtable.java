@@ -278,7 +278,10 @@ final class Memtable extends Shared {
 
     @Override
     byte[] packedValue() {
-      return log.isPacked(sorted[at]) ? log.value(sorted[at]) : super.packedValue();
+      int change = sorted[at];
+      return log.isPacked(change)
+          ? log.value(change)
+          : PackedContent.pack((from, length) -> log.value(change, from, length), valueBytes());
     }
 
     @Override

@@ -45,6 +45,11 @@ final class MergedSource extends SortedSource {
   }
 
   @Override
+  void verifyValue() {
+    sources[top].verifyValue();
+  }
+
+  @Override
   int valueBytes() {
     return sources[top].valueBytes();
   }

@@ -1,5 +1,6 @@
 package org.branchgraph.storage;
 
+import org.branchgraph.core.store.PackedContent.Source;
 import java.io.IOError;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -44,22 +45,47 @@ final class PackReader implements AutoCloseable {
   }
 
   /** The packed content, which matches its checksums. */
-  byte[] read(Place place) {
+  byte[] readPacked(Place place) {
     byte[] packed = readUnchecked(place);
-    if (!PackedContent.isWhole(packed)
-        || PackedContent.fingerprint(packed) != place.fingerprint()) {
-      throw damage(place, "checksum mismatch");
-    }
+    read(place, Source.of(packed), null);
     return packed;
   }
 
+  byte[] readContent(Place place) {
+    byte[] content = new byte[place.contentBytes()];
+    read(place, sourceAt(place), content);
+    return content;
+  }
+
+  void verify(Place place) {
+    read(place, sourceAt(place), null);
+  }
+
+  /** Of a large content, only a block at a time is in the heap. */
+  private Source sourceAt(Place place) {
+    return place.length() <= PIECE_BYTES
+        ? Source.of(readUnchecked(place))
+        : (from, length) -> readUnchecked(place, from, length);
+  }
+
+  private void read(Place place, Source packed, byte @Nullable [] content) {
+    if (!PackedContent.read(packed, place.length(), content)
+        || PackedContent.fingerprint(packed, place.length()) != place.fingerprint()) {
+      throw damage(place, "checksum mismatch");
+    }
+  }
+
   byte[] readUnchecked(Place place) {
+    return readUnchecked(place, 0, place.length());
+  }
+
+  private byte[] readUnchecked(Place place, int from, int length) {
     OpenPack pack = hold(place.pack());
     try {
-      ByteBuffer into = ByteBuffer.allocate(place.length());
-      while (into.position() < place.length()) {
-        into.limit(Math.min(place.length(), into.position() + PIECE_BYTES));
-        if (pack.input.read(into, (long) place.offset() + into.position()) < 0) {
+      ByteBuffer into = ByteBuffer.allocate(length);
+      while (into.position() < length) {
+        into.limit(Math.min(length, into.position() + PIECE_BYTES));
+        if (pack.input.read(into, (long) place.offset() + from + into.position()) < 0) {
           throw damage(place, "missing bytes");
         }
       }

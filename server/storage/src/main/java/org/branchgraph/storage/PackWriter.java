@@ -23,7 +23,8 @@ final class PackWriter extends SeriesWriter<PackWriter.Appender> {
   }
 
   Place add(byte[] key, byte[] packed) throws IOException {
-    return add(key, packed, PackedContent.contentBytes(packed), PackedContent.fingerprint(packed));
+    int fingerprint = PackedContent.fingerprint(PackedContent.Source.of(packed), packed.length);
+    return add(key, packed, PackedContent.contentBytes(packed), fingerprint);
   }
 
   /** Takes the bytes as they are, so that damage among them stays damage. */

@@ -375,14 +375,16 @@ public final class RocksStore implements Store, AutoCloseable {
   public boolean isWhole(KeyRange range) {
     return succeeds(
         () -> {
-          try (Cursor cursor = scanOnce(range)) {
-            for (; cursor.valid(); cursor.next()) {
-              if (range.column() == Column.CONTENT) {
-                cursor.packedValue();
-              }
+          try (SourceCursor cursor = scanToVerify(range)) {
+            while (cursor.valid()) {
+              cursor.verifyAndMoveOn();
             }
           }
         });
+  }
+
+  SourceCursor scanToVerify(KeyRange range) {
+    return tree.read(range, false);
   }
 
   private static boolean succeeds(Runnable reading) {

@@ -63,13 +63,12 @@ public final class Scrubber {
 
   /** Returns where to go on. A cursor that stayed open would keep dead files on the disk. */
   private byte[] readContent(byte[] from) {
-    try (Cursor cursor = store.scanOnce(new KeyRange(Column.CONTENT, from, END))) {
+    try (SourceCursor cursor = store.scanToVerify(new KeyRange(Column.CONTENT, from, END))) {
       do {
         if (!cursor.valid()) {
           return END;
         }
-        cursor.packedValue();
-        cursor.next();
+        cursor.verifyAndMoveOn();
       } while (System.nanoTime() - stepBegan < STEP_NANOS);
       return cursor.valid() ? cursor.key() : END;
     }

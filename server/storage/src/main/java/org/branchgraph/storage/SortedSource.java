@@ -25,6 +25,9 @@ abstract class SortedSource implements AutoCloseable {
     return PackedContent.pack(value());
   }
 
+  /** Reads the value against its checksums, unless coming to its key has done that. */
+  void verifyValue() {}
+
   abstract void next();
 
   /** Moves, in either direction, to the first key at or after this one. */

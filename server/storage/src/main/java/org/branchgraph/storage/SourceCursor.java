@@ -48,6 +48,12 @@ final class SourceCursor implements Cursor {
     return open().packedValue();
   }
 
+  /** As {@link #next}, after reading the value against its checksums. */
+  void verifyAndMoveOn() {
+    open().verifyValue();
+    next();
+  }
+
   @Override
   public int valueBytes() {
     return open().valueBytes();

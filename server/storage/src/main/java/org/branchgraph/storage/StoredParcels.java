@@ -152,7 +152,7 @@ final class StoredParcels implements Parcels {
     SortedSource places = new TableSource(table, Interval.ALL.to(), true);
     for (places.seek(Interval.ALL.from()); places.key != null; places.next()) {
       if (Place.decode(places.value()) instanceof Place place) {
-        columns.packs.reader.read(place);
+        columns.packs.reader.verify(place);
       }
     }
   }

@@ -109,6 +109,10 @@ public final class TieredStore implements AutoCloseable {
   }
 
   public Cursor scan(KeyRange range, boolean fillsCache) {
+    return read(range, fillsCache);
+  }
+
+  SourceCursor read(KeyRange range, boolean fillsCache) {
     return buffer.scan(
         range,
         reading -> {

@@ -249,7 +249,7 @@ final class WriteBuffer implements AutoCloseable {
   /**
    * @param stored adds the sources that have the rest of the range
    */
-  Cursor scan(KeyRange range, Consumer<SourceCursor> stored) {
+  SourceCursor scan(KeyRange range, Consumer<SourceCursor> stored) {
     SourceCursor reading = new SourceCursor();
     try {
       while (!fill(reading, range, stored)) {

@@ -2,6 +2,7 @@ package org.branchgraph.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.common.collect.Maps;
@@ -202,6 +203,27 @@ class PacksTest {
   }
 
   @Test
+  void largeContentIsReadAndCheckedBlockByBlock() throws IOException {
+    store.usePacks();
+    byte[] content = new byte[8 << 20];
+    random.nextBytes(content);
+    model.put(5L, content);
+    Batch batch = new Batch();
+    batch.put(Column.CONTENT, Longs.toByteArray(5), content);
+    store.write(batch);
+    store.flush();
+    assertMatchesModel();
+    assertThat(store.isWhole(ALL)).isTrue();
+
+    damage("content-1.pack");
+
+    assertThat(store.isWhole(ALL)).isFalse();
+    assertThatThrownBy(() -> store.get(Column.CONTENT, Longs.toByteArray(5)))
+        .cause()
+        .matches(Damage::is);
+  }
+
+  @Test
   void aParcelShowsOnlyOnceItIsAdoptedAndOnlyOnce() throws IOException {
     store.usePacks();
     put(0, 50);
@@ -235,10 +257,7 @@ class PacksTest {
     store.usePacks();
     writeParcel();
     close();
-    try (RandomAccessFile file = new RandomAccessFile(dir.resolve(name).toFile(), "rw")) {
-      file.seek(file.length() / 2);
-      file.writeLong(-1);
-    }
+    damage(name);
     open();
 
     assertThat(store.parcels().adopt("load", new Batch())).isFalse();
@@ -261,6 +280,13 @@ class PacksTest {
 
     assertThat(store.parcels().names()).isEmpty();
     assertThat(files(".pack")).isEmpty();
+  }
+
+  private void damage(String name) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(dir.resolve(name).toFile(), "rw")) {
+      file.seek(file.length() / 2);
+      file.writeLong(-1);
+    }
   }
 
   private Map<Long, byte[]> writeParcel() throws IOException {

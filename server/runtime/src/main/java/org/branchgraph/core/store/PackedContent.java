@@ -1,5 +1,9 @@
 package org.branchgraph.core.store;
 
+import org.jspecify.annotations.Nullable;
+import org.branchgraph.core.runtime.Invariants;
+import java.util.stream.IntStream;
+import com.google.common.primitives.Ints;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import java.nio.ByteBuffer;
@@ -29,75 +33,111 @@ public final class PackedContent {
   private static final Queue<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedQueue<>();
   private static final Queue<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedQueue<>();
 
+  /** Larger content is compressed twice, first to learn its size, so that it is held only once. */
+  private static final int GUESSED_BYTES_MAX = 1 << 20;
+
+  /** Bytes that need not be in the heap. */
+  public interface Source {
+    byte[] read(int from, int length);
+
+    static Source of(byte[] bytes) {
+      return (from, length) ->
+          length == bytes.length ? bytes : Arrays.copyOfRange(bytes, from, from + length);
+    }
+  }
+
   private PackedContent() {}
 
   public static byte[] pack(byte[] content) {
-    int blocks = blocksOf(content.length);
+    return pack(Source.of(content), content.length);
+  }
+
+  public static byte[] pack(Source content, int length) {
+    int blocks = blocksOf(length);
     int at = headerBytes(blocks);
-    byte[] packed = new byte[at + content.length + blocks * Integer.BYTES + SLACK_BYTES];
-    ByteBuffer fields = ByteBuffer.wrap(packed).putInt(content.length);
+    int storedBytes =
+        length <= GUESSED_BYTES_MAX
+            ? length
+            : IntStream.range(0, blocks).map(i -> stored(content, length, i).remaining()).sum();
+    byte[] packed = new byte[at + storedBytes + blocks * Integer.BYTES];
+    ByteBuffer fields = ByteBuffer.wrap(packed).putInt(length);
     for (int block = 0; block < blocks; block++) {
-      int end = at + compress(content, block, packed, at);
-      fields.putInt(end, crc(packed, at, end, block));
-      at = end + Integer.BYTES;
+      ByteBuffer stored = stored(content, length, block);
+      fields.put(at, stored.array(), 0, stored.limit());
+      at += stored.limit();
+      fields.putInt(at, crc(length, block, stored.array(), stored.limit()));
+      at += Integer.BYTES;
       fields.putInt(at);
     }
-    return Arrays.copyOf(packed, at);
+    return at == packed.length ? packed : Arrays.copyOf(packed, at);
   }
 
-  /** Returns the bytes that the block takes. One that would hardly shrink is left as it is. */
-  private static int compress(byte[] content, int block, byte[] into, int at) {
-    int length = bytesIn(block, content.length);
+  /** A block that would hardly shrink is left as it is. */
+  private static ByteBuffer stored(Source content, int contentBytes, int block) {
+    int length = bytesIn(block, contentBytes);
+    byte[] plain = content.read(block * BLOCK_BYTES, length);
     if (length >= COMPRESSED_BYTES_MIN) {
+      byte[] into = new byte[length + SLACK_BYTES];
       ZstdCompressCtx idle = COMPRESSORS.poll();
       ZstdCompressCtx context = idle == null ? new ZstdCompressCtx().setLevel(LEVEL) : idle;
-      int compressed =
-          context.compressByteArray(
-              into, at, into.length - at, content, block * BLOCK_BYTES, length);
+      int compressed = context.compressByteArray(into, 0, into.length, plain, 0, length);
       COMPRESSORS.add(context);
       if (compressed <= length - length / 8) {
-        return compressed;
+        return ByteBuffer.wrap(into, 0, compressed);
       }
     }
-    System.arraycopy(content, block * BLOCK_BYTES, into, at, length);
-    return length;
+    return ByteBuffer.wrap(plain);
   }
 
-  /** For bytes that are {@linkplain #isWhole whole}. */
+  /** For bytes that are known to be whole. */
   public static byte[] unpack(byte[] packed) {
     byte[] content = new byte[contentBytes(packed)];
-    int blocks = blocksOf(content.length);
-    for (int block = 0, at = headerBytes(blocks); block < blocks; at = endOf(packed, block++)) {
-      int stored = endOf(packed, block) - Integer.BYTES - at;
-      int length = bytesIn(block, content.length);
-      if (stored == length) {
-        System.arraycopy(packed, at, content, block * BLOCK_BYTES, length);
-      } else {
-        ZstdDecompressCtx idle = DECOMPRESSORS.poll();
-        ZstdDecompressCtx context = idle == null ? new ZstdDecompressCtx() : idle;
-        context.decompressByteArray(content, block * BLOCK_BYTES, length, packed, at, stored);
-        DECOMPRESSORS.add(context);
-      }
-    }
+    Invariants.check(read(Source.of(packed), packed.length, content), "content that is whole");
     return content;
   }
 
-  /** Whether all blocks are there, and match their checksums. */
   public static boolean isWhole(byte[] packed) {
-    if (packed.length < headerBytes(1) || contentBytes(packed) < 0) {
+    return read(Source.of(packed), packed.length, null);
+  }
+
+  /**
+   * Reads one block at a time. Returns whether all are there, and match their checksums.
+   *
+   * @param content is filled, and must have the right length; null only to check
+   */
+  public static boolean read(Source packed, int packedBytes, byte @Nullable [] content) {
+    int length = packedBytes < headerBytes(1) ? -1 : intAt(packed.read(0, Integer.BYTES), 0);
+    int blocks = blocksOf(length);
+    int at = headerBytes(blocks);
+    if (length < 0 || at > packedBytes || (content != null && content.length != length)) {
       return false;
     }
-    int blocks = blocksOf(contentBytes(packed));
-    int at = headerBytes(blocks);
-    for (int block = 0; block < blocks && at <= packed.length; at = endOf(packed, block++)) {
-      int end = endOf(packed, block);
-      if (end < at + Integer.BYTES
-          || end > packed.length
-          || intAt(packed, end - Integer.BYTES) != crc(packed, at, end - Integer.BYTES, block)) {
+    byte[] header = packed.read(0, at);
+    for (int block = 0; block < blocks; at = endOf(header, block++)) {
+      long stored = (long) endOf(header, block) - at - Integer.BYTES;
+      if (stored < 0 || stored > bytesIn(block, length) || endOf(header, block) > packedBytes) {
         return false;
       }
+      byte[] bytes = packed.read(at, (int) stored + Integer.BYTES);
+      if (intAt(bytes, (int) stored) != crc(length, block, bytes, (int) stored)) {
+        return false;
+      } else if (content != null) {
+        unpackBlock(bytes, (int) stored, content, block);
+      }
     }
-    return at == packed.length;
+    return at == packedBytes;
+  }
+
+  private static void unpackBlock(byte[] bytes, int stored, byte[] content, int block) {
+    int length = bytesIn(block, content.length);
+    if (stored == length) {
+      System.arraycopy(bytes, 0, content, block * BLOCK_BYTES, length);
+    } else {
+      ZstdDecompressCtx idle = DECOMPRESSORS.poll();
+      ZstdDecompressCtx context = idle == null ? new ZstdDecompressCtx() : idle;
+      context.decompressByteArray(content, block * BLOCK_BYTES, length, bytes, 0, stored);
+      DECOMPRESSORS.add(context);
+    }
   }
 
   public static int contentBytes(byte[] packed) {
@@ -105,15 +145,15 @@ public final class PackedContent {
   }
 
   /** The last block's checksum, which tells this content from another in its place. */
-  public static int fingerprint(byte[] packed) {
-    return intAt(packed, packed.length - Integer.BYTES);
+  public static int fingerprint(Source packed, int packedBytes) {
+    return intAt(packed.read(packedBytes - Integer.BYTES, Integer.BYTES), 0);
   }
 
   /** It also covers the content's length, and the block's place. */
-  private static int crc(byte[] packed, int from, int to, int block) {
+  private static int crc(int contentBytes, int block, byte[] stored, int length) {
     CRC32C crc = new CRC32C();
-    crc.update(packed, 0, Integer.BYTES);
-    crc.update(packed, from, to - from);
+    crc.update(Ints.toByteArray(contentBytes));
+    crc.update(stored, 0, length);
     return (int) crc.getValue() ^ ~block;
   }
 
@@ -129,8 +169,8 @@ public final class PackedContent {
     return (1 + blocks) * Integer.BYTES;
   }
 
-  private static int endOf(byte[] packed, int block) {
-    return intAt(packed, headerBytes(block));
+  private static int endOf(byte[] header, int block) {
+    return intAt(header, headerBytes(block));
   }
 
   private static int intAt(byte[] bytes, int at) {

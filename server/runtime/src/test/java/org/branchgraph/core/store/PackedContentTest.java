@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PackedContentTest {
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 255, 256, 7500, 65_535, 65_536, 65_537, 300_000})
+  @ValueSource(ints = {0, 1, 255, 256, 7500, 65_535, 65_536, 65_537, 300_000, 2_000_000})
   void contentComesBackAndTakesLittleMoreThanItsNoise(int length) {
     for (int noise : new int[] {0, length / 2, length}) {
       byte[] content = content(length, noise);
@@ -19,7 +19,7 @@ class PackedContentTest {
       assertThat(PackedContent.isWhole(packed)).isTrue();
       assertThat(PackedContent.contentBytes(packed)).isEqualTo(length);
       assertThat(PackedContent.unpack(packed)).isEqualTo(content);
-      assertThat(packed.length).isLessThan(noise + 300);
+      assertThat(packed.length).isLessThan(noise + 300 + length / 2000);
     }
   }
 
