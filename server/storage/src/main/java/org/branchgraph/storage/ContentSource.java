@@ -1,6 +1,5 @@
 package org.branchgraph.storage;
 
-import org.branchgraph.core.store.PackedContent;
 
 /** Walks through {@link Place}s, and reads the content at one only when it is asked for. */
 final class ContentSource extends SortedSource {

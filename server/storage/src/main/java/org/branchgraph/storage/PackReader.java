@@ -1,6 +1,5 @@
 package org.branchgraph.storage;
 
-import org.branchgraph.core.store.PackedContent.Source;
 import java.io.IOError;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import org.branchgraph.core.store.PackedContent;
+import org.branchgraph.core.store.PackedContent.Source;
 import org.jspecify.annotations.Nullable;
 
 /** Reads content from packs, of which it keeps the last few open. Thread-safe. */

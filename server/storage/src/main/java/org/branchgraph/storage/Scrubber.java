@@ -5,7 +5,6 @@ import java.io.IOError;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.branchgraph.core.store.Column;
-import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
 
 /**

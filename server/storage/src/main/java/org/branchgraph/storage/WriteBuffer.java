@@ -12,7 +12,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.store.Batch;
-import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
 import org.jspecify.annotations.Nullable;
 

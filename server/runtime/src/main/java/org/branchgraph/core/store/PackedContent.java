@@ -1,16 +1,16 @@
 package org.branchgraph.core.store;
 
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.core.runtime.Invariants;
-import java.util.stream.IntStream;
-import com.google.common.primitives.Ints;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
+import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.branchgraph.core.runtime.Invariants;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Content as it lies on a disk and travels between stores. Each block of 64 KiB is compressed and
