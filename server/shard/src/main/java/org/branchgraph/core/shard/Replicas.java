@@ -221,7 +221,7 @@ public final class Replicas {
         opener,
         () -> {
           router.noteLeader(shard, rpc.self());
-          recovery.recoverOverdue(List.of(replica));
+          recovery.recoverInherited(replica);
         },
         leader -> router.noteLeader(shard, leader));
     replicas.put(shard, replica);

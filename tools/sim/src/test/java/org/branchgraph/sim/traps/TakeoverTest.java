@@ -62,6 +62,35 @@ class TakeoverTest {
   }
 
   @Test
+  void aSuccessorSettlesThePreparesWhoseDecisionsWereLostWithItsLeader() {
+    Seeds.run(
+        3,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SPEC.withShards(3, 1));
+          SimBranch main = cluster.client().branch("main");
+          world.sleep(5000);
+          SimNode leader = cluster.leaderOf(cluster.shardOf(main, "root").getId());
+          SimNode other = cluster.node((cluster.nodes().indexOf(leader) + 1) % SPEC.nodes());
+          cluster
+              .client(leader)
+              .branch(main)
+              .write(
+                  tx -> {
+                    tx.set("root", Map.of("gauges", 20));
+                    for (int i = 0; i < 20; i++) {
+                      tx.create("gauge/" + i, "Gauge", Map.of());
+                    }
+                  });
+          leader.pause();
+          long began = world.millis();
+          long gauges = cluster.client(other).branch(main).read(tx -> tx.number("root", "gauges"));
+
+          assertThat(gauges).isEqualTo(20);
+          assertThat(world.millis() - began).isLessThan(CALL_MILLIS_MAX);
+        });
+  }
+
+  @Test
   void aSlowNetworkWithJitterDeposesNobody() {
     play(
         shard -> {

@@ -48,6 +48,9 @@ public final class PrepareRecovery {
 
   private static final long GATEWAY_MILLIS = 400;
 
+  /** After an election, the gateway may well be the node that fell silent. */
+  private static final long EARLY_GATEWAY_MILLIS = 25;
+
   /** A gateway that did not answer is not asked about its other commits for so long. */
   private static final long SILENT_MILLIS = 1000;
 
@@ -87,17 +90,22 @@ public final class PrepareRecovery {
           .forEach(each -> waited.put(each.hold(), periodsWaited(each) + 1));
     }
     periodsWaited = waited;
-    recoverOverdue(replicas);
+    recoverOverdue(replicas, false);
   }
 
-  public void recoverOverdue(List<Replica> replicas) {
+  /** For a new leader: the decisions that waited for the last one's next entry are lost. */
+  public void recoverInherited(Replica replica) {
+    recoverOverdue(List.of(replica), true);
+  }
+
+  private void recoverOverdue(List<Replica> replicas, boolean inherited) {
     Map<CommitAttempt, List<Overdue>> overdue = new LinkedHashMap<>();
     for (Replica replica : replicas) {
       ShardLeader leader = replica.leader();
       for (Prepares.Undecided each : replica.state().prepares.all()) {
         if (leader != null
             && !leader.isInLine(each)
-            && periodsWaited(each) > patience(each.prepared())) {
+            && (isOverdue(each) || (inherited && isSmall(each.prepared())))) {
           overdue
               .computeIfAbsent(
                   CommitAttempt.of(each.prepared().getRequest()), unused -> new ArrayList<>())
@@ -117,6 +125,19 @@ public final class PrepareRecovery {
   private int periodsWaited(Prepares.Undecided prepare) {
     long age = (clock.now() - prepare.prepared().getStamp()) / Stamps.MILLISECOND / PERIOD_MILLIS;
     return periodsWaited.getOrDefault(prepare.hold(), Math.clamp(age, 0, PERIODS_OF_PATIENCE + 1));
+  }
+
+  private boolean isOverdue(Prepares.Undecided prepare) {
+    return periodsWaited(prepare) > patience(prepare.prepared());
+  }
+
+  /** Cheap to settle, and to send again should that abort it. */
+  private static boolean isSmall(Prepared prepared) {
+    CommitRequest request = prepared.getRequest();
+    List<Integer> participants = request.getParticipantsList();
+    return patience(prepared) == PERIODS_OF_PATIENCE
+        && !request.getOnlyKeepers()
+        && Keepers.among(participants).size() == participants.size();
   }
 
   private static int patience(Prepared prepared) {
@@ -140,10 +161,11 @@ public final class PrepareRecovery {
             .orElse(null);
     int calls = kept == null ? keepers.size() : kept.getRequest().getParticipantsCount();
     boolean wide = kept == null || calls > keepers.size();
+    boolean early = !isOverdue(parts.getFirst().prepare());
     asked += calls;
     lane.start(
             () -> {
-              if (isCoordinated(request)) {
+              if (isCoordinated(request, early)) {
                 return;
               }
               try {
@@ -167,7 +189,7 @@ public final class PrepareRecovery {
   }
 
   /** Only advice: an attempt may safely be recovered at any time. */
-  private boolean isCoordinated(CommitRequest request) {
+  private boolean isCoordinated(CommitRequest request, boolean early) {
     String gateway = request.getGateway();
     if (gateway.isEmpty() || silentGateways.contains(gateway)) {
       return false;
@@ -180,7 +202,9 @@ public final class PrepareRecovery {
     Deadline patience = lane.deadline(GATEWAY_MILLIS);
     Promise<BoolValue> answer =
         rpc.relays().call(gateway, request.getGatewaySlot(), COORDINATES, question, patience);
-    if (answer.settle() == null) {
+    if (early && !answer.endsBy(lane.deadline(EARLY_GATEWAY_MILLIS))) {
+      return false;
+    } else if (answer.settle() == null) {
       return answer.await().getValue();
     } else if (silentGateways.add(gateway)) {
       lane.schedule(SILENT_MILLIS, () -> silentGateways.remove(gateway));
