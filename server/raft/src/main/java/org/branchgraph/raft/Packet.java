@@ -92,7 +92,7 @@ public final class Packet {
   }
 
   private static byte kindOf(Envelope envelope) {
-    if (envelope.getCeiling() != 0 || envelope.getStoreCounter()) {
+    if (envelope.getCeiling() != 0 || envelope.getStoreCounter() || envelope.getApplied() != 0) {
       return OTHER;
     }
     Message message = envelope.getMessage();

@@ -1,6 +1,8 @@
 package org.branchgraph.raft;
 
 import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.raft.consensus.Message;
+import org.branchgraph.raft.format.Envelope;
 import org.jspecify.annotations.Nullable;
 
 /** Whether a member is quiesced, and the stamps that it has gained that way. */
@@ -19,6 +21,13 @@ final class Quiescence {
 
   boolean isOn() {
     return cohort != null;
+  }
+
+  /** What still arrives from before quiescing calls for nothing. */
+  boolean sleepsThrough(Envelope envelope) {
+    Message message = envelope.getMessage();
+    boolean lateReply = message.hasHeartbeatReply() && message.getTerm() == member.raft().log().term();
+    return isOn() && (envelope.hasNews() || lateReply);
   }
 
   /** Of the last entry before it last quiesced. */
