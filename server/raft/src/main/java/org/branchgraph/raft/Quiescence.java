@@ -26,7 +26,8 @@ final class Quiescence {
   /** What still arrives from before quiescing calls for nothing. */
   boolean sleepsThrough(Envelope envelope) {
     Message message = envelope.getMessage();
-    boolean lateReply = message.hasHeartbeatReply() && message.getTerm() == member.raft().log().term();
+    boolean lateReply =
+        message.hasHeartbeatReply() && message.getTerm() == member.raft().log().term();
     return isOn() && (envelope.hasNews() || lateReply);
   }
 
