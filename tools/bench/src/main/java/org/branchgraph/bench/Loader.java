@@ -124,6 +124,7 @@ final class Loader {
     int entityBytes = graph.contentBytes() + PROP_BYTES * graph.propsPerEntity();
     int perCommit = Math.clamp(COMMIT_BYTES / entityBytes, 1, COMMIT_EDITS);
     write(basin.size(), perCommit, width, Loader::listEntity, this::create);
+    progress.accept("  This process has written its entities");
     team.meet("entities");
     long links = (long) (basin.size() * graph.linksPerEntity());
     long toHubs = graph.hubs() > FEW_HUBS ? 0 : (long) (links * graph.hubLinkShare());
@@ -137,6 +138,7 @@ final class Loader {
                     Math.ceilDiv(HUB_WIDTH, team.size()),
                     this::listHubLinks,
                     this::link)));
+    progress.accept("  This process has written its links");
     team.meet("links");
   }
 
