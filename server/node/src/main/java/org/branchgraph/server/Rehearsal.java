@@ -30,7 +30,7 @@ final class Rehearsal implements WarmUp {
   private static final Duration LOOK_PERIOD = Duration.ofSeconds(1);
 
   /** The optimizing compiler takes a method up only after thousands of calls. */
-  private static final long TRANSACTIONS_MIN = 30_000;
+  private static final long TRANSACTIONS_MIN = 50_000;
 
   /** It is over once the compiler has worked for less than this in a few looks running. */
   private static final long QUIET_MILLIS_PER_LOOK = 200;
@@ -60,7 +60,7 @@ final class Rehearsal implements WarmUp {
   }
 
   private void run(BooleanSupplier wanted) {
-    LOG.info("The cluster is busy, so this node warms up on a scratch cluster before it leads");
+    LOG.info("This node warms up on a scratch cluster, to be ready for a heavy load");
     long began = System.nanoTime();
     PrintStream log = System.err;
     System.setErr(markingStaged(log));

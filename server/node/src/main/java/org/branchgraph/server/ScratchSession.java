@@ -49,12 +49,23 @@ final class ScratchSession implements AutoCloseable {
     return failures.get();
   }
 
-  /** Runs each request as a transaction of its own, all in one batch. */
-  void read(Request.Builder... reads) {
-    for (Request.Builder read : reads) {
-      read.setTransaction(numbers.incrementAndGet()).setLast(true);
+  /** Runs each request as a transaction of its own, all in one batch. Those with edits commit. */
+  void run(Request.Builder... requests) {
+    for (Request.Builder request : requests) {
+      long number = numbers.incrementAndGet();
+      request.setTransaction(number);
+      if (request.getEditsCount() > 0) {
+        addCommit(request, number);
+      } else {
+        request.setLast(true);
+      }
     }
-    ask(reads);
+    ownLast = Math.max(ownLast, ask(requests).getCommitted().getStamp());
+  }
+
+  private void addCommit(Request.Builder request, long number) {
+    CommitId.Builder id = CommitId.newBuilder().setClient(client).setSequence(number).setSent(now);
+    request.getCommitBuilder().setId(id).setIdIsNew(true);
   }
 
   /** Begins a transaction and rolls it back. Returns its snapshot. */
@@ -70,8 +81,7 @@ final class ScratchSession implements AutoCloseable {
   /** Runs one transaction, whose last step commits it. */
   void commit(Request.Builder... steps) {
     long number = numbers.incrementAndGet();
-    CommitId.Builder id = CommitId.newBuilder().setClient(client).setSequence(number).setSent(now);
-    steps[steps.length - 1].getCommitBuilder().setId(id).setIdIsNew(true);
+    addCommit(steps[steps.length - 1], number);
     for (Request.Builder step : steps) {
       Reply reply = ask(step.setTransaction(number));
       if (reply.hasProblem()) {

@@ -45,7 +45,8 @@ final class ScratchTraffic implements AutoCloseable {
   private static final int ENTITIES = 4000;
   private static final int ENTITIES_PER_COMMIT = 100;
   private static final int FORKS = 32;
-  private static final int USERS = 16;
+  private static final int USERS = 6;
+  private static final int BURST = 32;
   private static final int CONTENT_BYTES_MAX = 1200;
   private static final long CALL_SECONDS = 10;
   private static final Duration USER_PAUSE = Duration.ofMillis(5);
@@ -94,20 +95,32 @@ final class ScratchTraffic implements AutoCloseable {
     switch (below(16)) {
       case 0 -> transfer(session, branch);
       case 1 ->
-          session.read(
+          session.run(
               weak.setTraverse(
                   Traverse.newBuilder()
                       .setStart(anyId())
                       .setIncoming(toss())
                       .setLimit(1 + below(50))));
       case 2 ->
-          session.read(weak.setLinks(ListLinks.newBuilder().setId(anyId()).setIncoming(toss())));
-      case 3 -> session.read(get(branch), get(branch), get(branch));
+          session.run(weak.setLinks(ListLinks.newBuilder().setId(anyId()).setIncoming(toss())));
+      case 3 -> session.run(get(branch), get(branch), get(branch));
       case 4 -> glance(session, branch);
-      case 5, 6, 7, 8 -> session.read(get(branch));
-      default -> session.commit(weak.addAllEdits(anyEdits()));
+      case 5, 6, 7, 8 -> session.run(get(branch));
+      case 9, 10 -> burst(session);
+      default -> session.run(weak.addAllEdits(anyEdits()));
     }
     transactions.incrementAndGet();
+  }
+
+  /** As in the night, and far cheaper for each call of the code than a lone request. */
+  private void burst(ScratchSession session) {
+    Request.Builder[] requests = new Request.Builder[BURST];
+    for (int i = 0; i < BURST; i++) {
+      BranchInfo fork = forks.get(below(FORKS));
+      requests[i] = toss() ? get(fork) : begin(fork, false).addAllEdits(anyEdits());
+    }
+    session.run(requests);
+    transactions.addAndGet(BURST - 1);
   }
 
   private static Request.Builder get(BranchInfo branch) {
@@ -120,7 +133,7 @@ final class ScratchTraffic implements AutoCloseable {
     long stamp = session.abandon(begin(branch, toss()).setGet(Get.getDefaultInstance()));
     Request.Builder past = get(branch);
     past.getBeginBuilder().setAt(stamp);
-    session.read(past);
+    session.run(past);
   }
 
   private static void transfer(ScratchSession session, BranchInfo branch) {
@@ -171,7 +184,7 @@ final class ScratchTraffic implements AutoCloseable {
     try (ScratchSession session = cluster.openSession(below(ScratchCluster.NODES))) {
       List<String> ids = Stream.generate(ScratchTraffic::anyId).limit(ENTITIES_PER_COMMIT).toList();
       Get.Builder get = Get.newBuilder().addAllIds(ids).setContent(true).setLinks(toss());
-      session.read(begin(forks.getFirst(), toss()).setGet(get));
+      session.run(begin(forks.getFirst(), toss()).setGet(get));
     }
   }
 

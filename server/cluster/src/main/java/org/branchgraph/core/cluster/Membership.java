@@ -83,7 +83,7 @@ public final class Membership {
   private final List<Mover> movers = new ArrayList<>();
   private final List<SiteReports> reports = new ArrayList<>();
   private final Map<Site, SlowLeader> slowLeaders = new LinkedHashMap<>();
-  private final Warming warming = new Warming();
+  private final Warming warming;
   private final Admission admission;
   private final TimeKeeper timeKeeper;
   private final Hosting hosting;
@@ -117,6 +117,7 @@ public final class Membership {
     lane = rpc.lane();
     self = describe(parts, Math.max(1, exchange.endpoints().size() - 1));
     rows = new RowCache(parts.store().cache(), parts.settings().cacheBytes() / 8 * 7);
+    warming = new Warming(rpc);
     lease = new CommitLease(parts);
     vitals = new Vitals(parts.clock());
     fitness = new Fitness(lane, parts.replication(), vitals.machine());
@@ -248,7 +249,7 @@ public final class Membership {
     rejoining.start();
     Delta charter = admission.findCluster();
     if (charter != null) {
-      warming.skip();
+      warming.noteFounding();
       hosting.found(charter);
     }
     parts.catalog().startFeed();

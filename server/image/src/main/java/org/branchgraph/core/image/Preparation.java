@@ -15,6 +15,7 @@ import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.cluster.Warming;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Parallel;
@@ -123,6 +124,11 @@ public final class Preparation {
             state.setParts(state.getParts() + heard.getHoldersCount());
           }
         });
+    // After the images, since it takes all the processor time that there is.
+    if (!state.getUnderWay() && new ForkPoints(view).layersWithMany().contains(base.getId())) {
+      state.setUnderWay(Warming.prepareAll(calls.rpc(), view));
+      deadline.lane().sleep(state.getUnderWay() ? POLL_MILLIS : 0);
+    }
     // Paces the caller's next call.
     deadline.lane().sleep(state.getUnderWay() ? REPLY_PAUSE_MILLIS : 0);
     return state.build();

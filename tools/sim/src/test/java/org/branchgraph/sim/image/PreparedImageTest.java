@@ -7,7 +7,11 @@ import static org.branchgraph.sim.image.EntityImageTest.requireAllAsStored;
 import static org.branchgraph.sim.image.EntityImageTest.servedShare;
 
 import java.util.ArrayList;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.branchgraph.core.runtime.Done;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.branchgraph.api.BranchesGrpc;
@@ -75,6 +79,37 @@ class PreparedImageTest {
           assertThat(scanned).isEmpty();
           requireAllAsStored(river, fork.weak());
           requireAllAsStored(river, old.weak());
+        });
+  }
+
+  @Test
+  void theCommandWaitsForColdNodesOnceThereAreManyForks() {
+    Seeds.run(
+        2,
+        world -> {
+          River river = River.withRoomForEntities(world, HOUR);
+          SimNode cold = world.pick(river.cluster.nodes());
+          CompletableFuture<Done> warm = new CompletableFuture<>();
+          List<BooleanSupplier> warmUps = new ArrayList<>();
+          cold.warmUpWith(wanted -> warmUps.add(wanted) ? warm : null);
+          world.sleep(10_000);
+          cold.stop();
+          cold.start();
+          world.sleep(10_000);
+          river.main.fork("lone");
+          prepare(river, "main");
+          assertThat(warmUps).isEmpty();
+
+          forkMany(river, "night");
+          var prepared = world.start(() -> assertThat(prepare(river, "main").getProblemsList()).isEmpty());
+          world.sleep(30_000);
+          assertThat(prepared.isDone()).isFalse();
+          assertThat(warmUps).singleElement().matches(BooleanSupplier::getAsBoolean);
+          warm.complete(Done.DONE);
+
+          prepared.await();
+          prepare(river, "main");
+          assertThat(warmUps).hasSize(1);
         });
   }
 
