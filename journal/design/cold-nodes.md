@@ -49,3 +49,27 @@ else. What the logs showed:
 
 I did not keep the lower priority. It needs a JVM option that prints a warning for all but root, and on a
 saturated node it would starve the compiler when it is needed most.
+
+## Before a night
+
+Founders never warm up, so the whole test began with 1,000 JVMs that had only ever loaded data. [At full size](../measurements/whole-test-full.md) the first 40 s refused 4 million operations, the compilers took 46 cores, and the leaders' lanes were full.
+Nodes that have run for a night are warm, but any upgrade or restart of the cluster brings this back.
+
+`branch prepare` now has every cold node run its scratch cluster, once the images are built. It does not start by itself when many forks are made, since the load may follow at once, and would then find the machines full.
+Such nodes do not refuse the lead, since all are at it together.
+
+One run of each, side by side on a busy machine: four nodes on three cores, 2,000 commits a second on about 100 forks from the first second, for 45 s.
+
+| | Cold | Prepared |
+| --- | --- | --- |
+| `branch prepare`, s | 6 | 99 |
+| Refused | 6,342 | 0 |
+| Edit p99 of the first seconds, ms | 8,782, 6,750, 6,521, and over 1,000 for nine | 934, 856, 684, and under 50 from the seventh |
+| The median second's edit p99 after 15 s, ms | 96 | 39 |
+| µs a commit | 1,243 | 819 |
+
+The generator's JVM is cold too, and had two cores. That may be the first six seconds that remain; I did not trace them.
+
+**The warm-up is dear.** Alone on a machine it takes 55 to 70 core-seconds, of which the compilers have 17 to 20. I expected bursts of 32 pipelined requests to halve that, since lone requests pay mostly for waking lanes.
+They gave three times the transactions for the same time, but the compiler finished no sooner: the code runs slowly until it is compiled, however often it is called. They stay, since the night's requests come in bursts, and there are now 6 users in place of 16, to leave the compiler more of a crowded machine.
+Thresholds at a tenth had the compilers use 32 core-seconds in place of 20. On machines with less than a core for each node, the warm-up ends at its limit of 90 s.

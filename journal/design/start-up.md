@@ -25,5 +25,17 @@ too: about 150 of its classes are still loaded from the jar.
 
 The static archive, made by `bin/speed-up` after each build. An archive fits one JDK and one set of jars,
 so it cannot be shipped. Making it on first use would have slowed some user's command, or left a process
-running behind it. The list of classes comes from a rehearsal against a stub server, so a build starts no cluster.
-Nodes do not use it: their heaps may be too large for its object layout, and they seldom start.
+running behind it. The list of classes first came from a rehearsal against a stub server, so that a build started no cluster. Nodes did not use the archive, since they seldom start.
+
+## Nodes too
+
+That last reason was wrong. The whole test restarts a partner's nodes 36 times in 72 s, and the tests start thousands. A node loads 15,800 classes before its cluster is healthy.
+
+| Three nodes from `up` until healthy, on a busy machine | Core-seconds of each |
+| --- | --- |
+| No archive, four runs | 8.2 to 11.1 |
+| An archive of the classes that such a node had loaded | 5.7 to 6.0 |
+| One from a lone node in the sampler's own process, which is what a build now makes | 6.6 to 6.9 |
+
+The lone node lacks the classes of peers' TLS and of followers. Three sampled nodes would cost each build 30 core-seconds more, so I left those out. The stub is gone, since the commands now have a real node to ask.
+The archive is 108 MB, which a machine's nodes share, and takes about 20 core-seconds to make, against 9. A node with a heap over 32 GiB has another object layout, and starts without it.

@@ -161,7 +161,7 @@ final class BranchCommand {
     }
   }
 
-  @Command(name = "prepare", description = "Wait until what a branch's forks inherit is in memory.")
+  @Command(name = "prepare", description = "Get the cluster ready for a heavy load on many forks.")
   static final class Prepare extends ClientCommand {
     @Parameters(paramLabel = "NAME", arity = "0..1", description = "Their parent. Default: main.")
     private String name = "main";

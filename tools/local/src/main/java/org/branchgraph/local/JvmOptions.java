@@ -8,6 +8,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sizes each node's JVM to its share of this machine. The node sizes itself from its JVM. */
@@ -52,6 +53,7 @@ final class JvmOptions {
     int cores = countCores(spec.cores());
     long heapMib = heapMib(spec);
     List<String> options = new ArrayList<>(REQUIRED);
+    options.addAll(classArchive());
     options.add("-XX:ActiveProcessorCount=" + Math.ceilDiv(cores, spec.nodes()));
     options.add("-Xmx" + heapMib + "m");
     boolean crowded = isCrowded(spec);
@@ -72,6 +74,14 @@ final class JvmOptions {
     }
     options.addAll(chosen);
     return options;
+  }
+
+  /** That of this process, since nodes have its class path. It saves a third of their start. */
+  private static List<String> classArchive() {
+    return ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(option -> option.startsWith("-XX:SharedArchiveFile="))
+        .flatMap(option -> Stream.of(option, "-Xlog:cds*=off,aot*=off"))
+        .toList();
   }
 
   /** For all local clusters, as those of the tests. A cluster's own options win over these. */
