@@ -48,7 +48,8 @@ final class ClassSampler {
   private static void run(String words, String... more) {
     List<String> arguments = new ArrayList<>(Splitter.on(' ').splitToList(words));
     arguments.addAll(List.of(more));
-    int code = Main.run(NOWHERE, new PrintWriter(System.err, true), arguments.toArray(String[]::new));
+    int code =
+        Main.run(NOWHERE, new PrintWriter(System.err, true), arguments.toArray(String[]::new));
     if (code != 0) {
       Runtime.getRuntime().halt(code);
     }

@@ -16,8 +16,8 @@ import org.branchgraph.core.runtime.Promise;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Warms a node up, at most once: when it starts into a busy cluster, which meanwhile leaves its work
- * with the others, or when a quiet cluster prepares for a load. It lives on the control lane.
+ * Warms a node up, at most once: when it starts into a busy cluster, which meanwhile leaves its
+ * work with the others, or when a quiet cluster prepares for a load. It lives on the control lane.
  */
 public final class Warming {
   /** Answers whether the node is still at it. */

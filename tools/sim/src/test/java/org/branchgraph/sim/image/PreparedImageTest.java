@@ -7,12 +7,10 @@ import static org.branchgraph.sim.image.EntityImageTest.requireAllAsStored;
 import static org.branchgraph.sim.image.EntityImageTest.servedShare;
 
 import java.util.ArrayList;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import org.branchgraph.core.runtime.Done;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.ErrorCode;
@@ -20,6 +18,7 @@ import org.branchgraph.api.PrepareRequest;
 import org.branchgraph.api.PrepareState;
 import org.branchgraph.core.image.ImageCalls;
 import org.branchgraph.core.net.Method;
+import org.branchgraph.core.runtime.Done;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.ClientError;
@@ -101,7 +100,8 @@ class PreparedImageTest {
           assertThat(warmUps).isEmpty();
 
           forkMany(river, "night");
-          var prepared = world.start(() -> assertThat(prepare(river, "main").getProblemsList()).isEmpty());
+          var prepared =
+              world.start(() -> assertThat(prepare(river, "main").getProblemsList()).isEmpty());
           world.sleep(30_000);
           assertThat(prepared.isDone()).isFalse();
           assertThat(warmUps).singleElement().matches(BooleanSupplier::getAsBoolean);
