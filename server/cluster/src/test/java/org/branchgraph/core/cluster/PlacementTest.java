@@ -110,8 +110,12 @@ class PlacementTest {
     long[] one = LongStream.range(0, 90).map(i -> 10L << 32 | i).toArray();
     long[] oneEntity = LongStream.range(0, 90).map(i -> 10L << 32 | 7).toArray();
 
-    assertThat(SplitPoints.byLoad(shard, three)).isEqualTo(11L << 32);
-    assertThat(SplitPoints.byLoad(shard, one)).isEqualTo(10L << 32 | 45);
-    assertThat(SplitPoints.byLoad(shard, oneEntity)).isZero();
+    assertThat(SplitPoints.byLoad(shard, three, 1)).isEqualTo(11L << 32);
+    assertThat(SplitPoints.byLoad(shard, one, 1)).isEqualTo(10L << 32 | 45);
+    assertThat(SplitPoints.byLoad(shard, oneEntity, 1)).isZero();
+
+    long[] fewNeighbours = LongStream.range(0, 90).map(i -> (i < 10 ? 9L : 10L) << 32 | i).toArray();
+    assertThat(SplitPoints.byLoad(shard, fewNeighbours, 1)).isEqualTo(10L << 32);
+    assertThat(SplitPoints.byLoad(shard, fewNeighbours, 6)).isEqualTo(10L << 32 | 45);
   }
 }

@@ -2,20 +2,43 @@ package org.branchgraph.sim.night;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.cluster.NodeRoster;
 import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A small night, with forks as busy as the first, third and sixth of 3,000 from its start. */
 class HotForksTest {
+  /** The fork fills its machine's network card, and would fill that of any successor. */
+  @Test
+  void aMachineThatIsLateThroughItsOwnForkIsRelievedAndNotShunned() {
+    Night.play(
+        "a hot fork",
+        new Night.Shape(12, 2, 2),
+        1,
+        night -> {
+          night.scenarios.offer(night.commitsPerSecond / 2);
+          night.machines.forEach(machine -> machine.setPacketsPerSecond(Night.PACKETS_PER_SECOND / 2));
+          night.scenarios.heat(0, 600);
+
+          for (int second = 0; second < 8; second++) {
+            night.run(1);
+            assertThat(NodeRoster.all(night.scenarios.map())).noneMatch(NodeRow::getSlow);
+          }
+
+          assertThat(night.scenarios.shardsOfForks().getFirst()).hasSizeGreaterThan(1);
+        });
+  }
+
   @Test
   @KnownIssue(
-      cause = "a late machine's hot shards all go to one successor, which is then late in turn",
+      cause = "each step of relief fills a machine's card for a moment, and the last come too late",
       failsWith = "the settled edit p99")
   void placementSettlesSoonAndDividesOnlyTheForkThatNoLaneCanCarry() {
     Night.play(
         "hot forks",
         new Night.Shape(60, 5, 2),
-        1,
+        2,
         night -> {
           night.scenarios.offer(0.8 * night.commitsPerSecond);
           night.scenarios.heat(0, 700);

@@ -44,7 +44,10 @@ class SlowLeaderTest {
           assertThat(leader(night)).isNotEqualTo(slow);
 
           List<SimNode> leaders = watchLeaders(night);
-          Period struck = night.run(3);
+          Period struck = night.run(14);
+          assertThat(night.scenarios.map().shards())
+              .as("the shards, while it is still slow")
+              .noneMatch(shard -> slow.address().equals(night.cluster.replication().leaderOf(shard.getId())));
           fault.mend.accept(machine);
           night.scenarios.offer(night.commitsPerSecond / 2);
           night.run(20);

@@ -28,6 +28,7 @@ public final class Fitness {
   private final MachineWatch machine;
   private volatile boolean clusterBusy;
   private long asideNanos;
+  private long asideSinceNanos;
   private long asideUntilNanos;
 
   public Fitness(Lane control, Replication replication, MachineWatch machine) {
@@ -56,7 +57,14 @@ public final class Fitness {
     } else if (!standsAside()) {
       asideNanos = Math.min(2 * asideNanos, ASIDE_NANOS_MAX);
     }
+    asideSinceNanos = now;
     asideUntilNanos = now + asideNanos;
+  }
+
+  /** Not for ever, or machines that are all noisy would leave nobody to lead. */
+  synchronized void stayAside() {
+    long until = Math.min(control.nanos() + ASIDE_NANOS_MIN, asideSinceNanos + ASIDE_NANOS_MAX);
+    asideUntilNanos = Math.max(asideUntilNanos, until);
   }
 
   /** For a lane that sends enough packets for their loss to show within a moment. */

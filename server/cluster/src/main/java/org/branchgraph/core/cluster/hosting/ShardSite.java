@@ -138,9 +138,10 @@ public final class ShardSite implements Site {
       report.setLastCommit(replica.lastCommit());
       long undecided = clock.now() - replica.state().prepares.below(0);
       report.setUndecidedMillis(Math.max(0, undecided) / Stamps.MILLISECOND);
-      if (meter.commitRate + meter.readRate > rules.getSplitLoad() / 2.0) {
+      double timesSplitLoad = (meter.commitRate + meter.readRate) / rules.getSplitLoad();
+      if (timesSplitLoad > 0.5) {
         long[] samples = replica.load().recentPositions();
-        long cut = SplitPoints.byLoad(replica.shard(), samples);
+        long cut = SplitPoints.byLoad(replica.shard(), samples, timesSplitLoad);
         report
             .setLoadSplit(cut)
             .setLoadAboveSplit(SplitPoints.shareAbove(replica.shard(), samples, cut));

@@ -10,8 +10,10 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.ClusterVersion;
+import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.Condition;
+import org.branchgraph.core.cluster.NodeRoster;
 import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.ReplicatedLog;
@@ -41,8 +43,9 @@ public final class SlowLeader {
   private static final long QUIET_LOOK_MILLIS = 500;
 
   /** A pause, however long, spoils only one look, and is over by the time that it is seen. */
-  private static final int BAD_LOOKS = 3;
+  private static final int BAD_LOOKS = 5;
 
+  private static final int RATE_LOOKS = 3;
   private static final double AT_WORK_REQUESTS = 100;
 
   private static final double NEWEST_WEIGHT = 0.05;
@@ -74,6 +77,7 @@ public final class SlowLeader {
   private static final double COST_MIN = 0.002;
 
   private static final long TRIAL_MILLIS = 50;
+  private static final long RETEST_MILLIS = 4000;
   private static final long ASK_MILLIS = 300;
 
   /** It doubles while nobody is better, as when all machines are overloaded. */
@@ -113,6 +117,9 @@ public final class SlowLeader {
   private int badLooks;
   private int tries;
   private Deadline nextTry;
+
+  /** Set while the node stands aside for this lane's sake. */
+  private @Nullable Deadline retest;
 
   public SlowLeader(Site site, Catalog catalog, Fitness fitness) {
     this.site = site;
@@ -170,9 +177,20 @@ public final class SlowLeader {
     tries = badLooks == 0 ? 0 : tries;
     if (trouble != null && badLooks == BAD_LOOKS && nextTry.passed()) {
       lane.start(() -> handOverAll(trouble, own)).onDone(unused -> lookAgain(true));
+    } else if (retest != null && retest.passed()) {
+      lane.start(this::testAgain).onDone(unused -> lookAgain(true));
     } else {
       lookAgain(atWork || badLooks > 0);
     }
+  }
+
+  /** Without work it would not notice that it is still slow, and would be given some again. */
+  private void testAgain() {
+    Condition own = measure();
+    if (Trouble.PROCESSOR.shows.test(own) || Trouble.DISK.shows.test(own)) {
+      fitness.stayAside();
+    }
+    retest = fitness.standsAside() ? lane.deadline(RETEST_MILLIS) : null;
   }
 
   private void lookAgain(boolean soon) {
@@ -194,7 +212,7 @@ public final class SlowLeader {
       long total = site.requests(group);
       totals.put(group, total);
       double rate = (total - before.getOrDefault(group, total)) * 1e9 / period.nanos();
-      sum += rates.merge(group, rate, (old, latest) -> old + (latest - old) / BAD_LOOKS);
+      sum += rates.merge(group, rate, (old, latest) -> old + (latest - old) / RATE_LOOKS);
     }
     return sum;
   }
@@ -230,6 +248,7 @@ public final class SlowLeader {
               successor -> {
                 successors.merge(successor.getNode(), cost, Double::sum);
                 fitness.standAside();
+                retest = lane.deadline(RETEST_MILLIS);
                 handOvers.add(lane.start(() -> site.handOver(group, successor)));
               });
     }
@@ -290,6 +309,10 @@ public final class SlowLeader {
         && (trouble != Trouble.DISK || other.getSyncMillis() * TIMES_FASTER < own.getSyncMillis());
   }
 
+  private boolean isMarkedSlow(Member member) {
+    return NodeRoster.row(catalog.view(), member.getNode()) instanceof NodeRow node && node.getSlow();
+  }
+
   /** Those that are caught up, and that the catalog lists. None if it no longer leads. */
   private List<Member> followers(int group) {
     Shard row = PlacedGroups.get(catalog.view(), group);
@@ -299,6 +322,7 @@ public final class SlowLeader {
     ReplicatedLog log = site.log(group);
     return row.getMembersList().stream()
         .filter(member -> !member.getNode().equals(site.rpc().self()))
+        .filter(member -> !isMarkedSlow(member))
         .filter(member -> log.members().contains(member) && !log.lagging().contains(member))
         .toList();
   }

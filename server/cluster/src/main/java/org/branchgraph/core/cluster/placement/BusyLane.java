@@ -3,7 +3,6 @@ package org.branchgraph.core.cluster.placement;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.branchgraph.core.cluster.status.Census;
-import org.branchgraph.core.graph.Keys;
 
 /**
  * A lane that has shards at work, as one survey shows it.
@@ -42,19 +41,6 @@ record BusyLane(Seat seat, int index, List<Census.Group> shards, double requests
   /** Whether nearly all commits of its busiest shard are on one branch. It must have a shard. */
   boolean servesOneBranch() {
     return !SplitPoints.isBetweenBranches(shards.getFirst().leading().getLoadSplit());
-  }
-
-  boolean servesOneWholeBranch() {
-    return servesOneBranch() && !cutsDividedBranch(shards.getFirst());
-  }
-
-  /** Whether a split for load would fall in a branch that is on several shards already. */
-  static boolean cutsDividedBranch(Census.Group group) {
-    long cut = group.leading().getLoadSplit();
-    int layer = Keys.layerAt(cut);
-    return cut != 0
-        && (group.row.getFrom() > Keys.firstPosition(layer)
-            || group.row.getTo() < Keys.firstPosition(layer + 1));
   }
 
   double stretch() {

@@ -20,6 +20,9 @@ final class Machine {
   /** The times of lanes with less work than this are mostly noise. */
   private static final double BUSY_MIN = 0.25;
 
+  /** Its own forks make it send late or lose packets, so it needs relief and is not to blame. */
+  boolean congested;
+
   private final List<LaneLoads> nodes = new ArrayList<>();
   private double forkCommits;
   private double busy;

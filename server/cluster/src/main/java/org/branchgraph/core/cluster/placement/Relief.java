@@ -63,7 +63,7 @@ final class Relief {
   private static final double HOT = 1.3;
 
   /** A lane that serves so many times {@code split_load} is not merely cold. */
-  private static final double VERY_HOT = 5;
+  static final double VERY_HOT = 5;
 
   /** Of the others' requests. Cold code does not explain that, and it will not pass. */
   private static final double OUTSTANDING = 2;
@@ -136,9 +136,11 @@ final class Relief {
     double times = alone ? 0 : lane.requests() / median(others, BusyLane::requests);
     boolean veryBusy =
         lane.requests() > VERY_HOT * rules.getSplitLoad() && (alone || lane.servesOneBranch());
-    if (lane.busy() > SATURATED && (veryBusy || times > (common ? OUTSTANDING : HOT))) {
+    boolean standsOut = veryBusy || times > (common ? OUTSTANDING : HOT);
+    boolean congested = lane.seat().machine.congested;
+    if (congested ? lane.busy() > OVERLOADED : lane.busy() > SATURATED && standsOut) {
       return Cause.HOT;
-    } else if (times > OUTSTANDING && !(overloaded && lane.servesOneWholeBranch())) {
+    } else if (times > OUTSTANDING && !(overloaded && lane.servesOneBranch())) {
       return Cause.CROWDED;
     }
     return !overloaded ? null : common ? Cause.COMMON : Cause.UNKNOWN;

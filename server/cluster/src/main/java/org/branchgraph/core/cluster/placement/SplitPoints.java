@@ -21,10 +21,15 @@ public final class SplitPoints {
 
   private SplitPoints() {}
 
-  public static long byLoad(Shard shard, long[] samples) {
+  /**
+   * @param timesSplitLoad the shard's requests. With far more than a lane serves, to shed a few
+   *     neighbours first would only delay the division of the busiest branch
+   */
+  public static long byLoad(Shard shard, long[] samples, double timesSplitLoad) {
+    double smallest = timesSplitLoad > Relief.VERY_HOT ? SMALLEST_SHARE : SMALLEST_NEIGHBOURS;
     return countBelow(shard, samples, shard.getTo()) < SAMPLES_MIN
         ? 0
-        : cut(shard, (from, to) -> countBelow(shard, samples, to), SMALLEST_NEIGHBOURS);
+        : cut(shard, (from, to) -> countBelow(shard, samples, to), smallest);
   }
 
   /** The share of the shard's samples that lie at the position or above. */

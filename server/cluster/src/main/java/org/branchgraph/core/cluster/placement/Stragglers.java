@@ -83,8 +83,10 @@ final class Stragglers {
           (report.getLateMillis() > lateMillisMax && report.getTravelMillis() > times * usual)
               || report.getResentShare() > resentMax;
       // Its load would make the next machine as late, and the mark would keep it from being shared.
+      boolean ownLoad = seat.machine.isFull() && seat.machine.forkCommits() > forkCommitsUsual;
+      seat.machine.congested |= sendsLate && ownLoad;
       boolean late =
-          (sendsLate && !(seat.machine.isFull() && seat.machine.forkCommits() > forkCommitsUsual))
+          (sendsLate && !ownLoad)
               || report.getStolenShare() > stolenMax
               || (plan.isBusy()
                   && report.getSyncMillis() > syncMillisMax

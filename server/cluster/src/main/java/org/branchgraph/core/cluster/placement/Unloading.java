@@ -38,6 +38,9 @@ final class Unloading {
   /** Of {@code split_load}. A lane's time for reads and sessions would not leave with the shard. */
   private static final double COPIED_COMMITS_MIN = 0.1;
 
+  /** A copy to one of only a few free machines takes longer than to share among the replicas. */
+  private static final int FREE_ONE_IN = 4;
+
   private final Plan plan;
   private final Rules rules;
   private final BusyLane lane;
@@ -46,7 +49,7 @@ final class Unloading {
   /** A machine that leads no more commits a second counts as leading none. */
   private final double little;
 
-  /** While there is such a machine, no other is filled beyond the mean of those that lead. */
+  /** While such machines are common, no other is filled beyond the mean of those that lead. */
   private final double forkCommitsMax;
 
   /** Those that it leads, and that may be changed now. */
@@ -66,7 +69,7 @@ final class Unloading {
             .toArray();
     little = SHARE_MIN * from.machine.forkCommits();
     forkCommitsMax =
-        Arrays.stream(led).allMatch(commits -> commits > little)
+        Arrays.stream(led).filter(commits -> commits <= little).count() * FREE_ONE_IN < led.length
             ? Double.POSITIVE_INFINITY
             : Arrays.stream(led).filter(commits -> commits > little).average().orElse(0);
     shards =
@@ -89,15 +92,13 @@ final class Unloading {
             Stream.of(this::splitWithinSet, this::handOver, this::splitForCopy, this::move));
   }
 
-  /** The lane keeps its busiest fork, and no whole branch is divided. */
+  /** The lane keeps its busiest fork, and no branch is divided. */
   boolean bySheddingOthers() {
     return tryInTurn(
         Stream.of(
             group -> !isDominant(group) && handOver(group),
             group -> isDominant(group) && cutsNoBranch(group) && splitWithinSet(group),
-            group -> !isDominant(group) && move(group),
-            group ->
-                group.isPacked() && BusyLane.cutsDividedBranch(group) && splitWithinSet(group)));
+            group -> !isDominant(group) && move(group)));
   }
 
   private boolean tryInTurn(Stream<Predicate<Census.Group>> remedies) {
