@@ -114,7 +114,8 @@ class PlacementTest {
     assertThat(SplitPoints.byLoad(shard, one, 1)).isEqualTo(10L << 32 | 45);
     assertThat(SplitPoints.byLoad(shard, oneEntity, 1)).isZero();
 
-    long[] fewNeighbours = LongStream.range(0, 90).map(i -> (i < 10 ? 9L : 10L) << 32 | i).toArray();
+    long[] fewNeighbours =
+        LongStream.range(0, 90).map(i -> (i < 10 ? 9L : 10L) << 32 | i).toArray();
     assertThat(SplitPoints.byLoad(shard, fewNeighbours, 1)).isEqualTo(10L << 32);
     assertThat(SplitPoints.byLoad(shard, fewNeighbours, 6)).isEqualTo(10L << 32 | 45);
   }

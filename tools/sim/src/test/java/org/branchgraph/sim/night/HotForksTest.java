@@ -18,7 +18,8 @@ class HotForksTest {
         1,
         night -> {
           night.scenarios.offer(night.commitsPerSecond / 2);
-          night.machines.forEach(machine -> machine.setPacketsPerSecond(Night.PACKETS_PER_SECOND / 2));
+          night.machines.forEach(
+              machine -> machine.setPacketsPerSecond(Night.PACKETS_PER_SECOND / 2));
           night.scenarios.heat(0, 600);
 
           for (int second = 0; second < 8; second++) {

@@ -47,7 +47,9 @@ class SlowLeaderTest {
           Period struck = night.run(14);
           assertThat(night.scenarios.map().shards())
               .as("the shards, while it is still slow")
-              .noneMatch(shard -> slow.address().equals(night.cluster.replication().leaderOf(shard.getId())));
+              .noneMatch(
+                  shard ->
+                      slow.address().equals(night.cluster.replication().leaderOf(shard.getId())));
           fault.mend.accept(machine);
           night.scenarios.offer(night.commitsPerSecond / 2);
           night.run(20);

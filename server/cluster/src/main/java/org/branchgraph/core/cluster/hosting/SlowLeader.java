@@ -310,7 +310,8 @@ public final class SlowLeader {
   }
 
   private boolean isMarkedSlow(Member member) {
-    return NodeRoster.row(catalog.view(), member.getNode()) instanceof NodeRow node && node.getSlow();
+    return NodeRoster.row(catalog.view(), member.getNode()) instanceof NodeRow node
+        && node.getSlow();
   }
 
   /** Those that are caught up, and that the catalog lists. None if it no longer leads. */
