@@ -9,7 +9,7 @@ _PATIENCE_MIN = 0.024  # A shorter stall costs less than moving its calls.
 _ROUND_TRIPS_TO_OPEN = 3
 _WATCHED = 0.25  # A longer call at a node that answers is left to the slower checks.
 _QUEUE_MILLIS = 50
-_CALM_AFTER = 5.0
+_CALM_AFTER = 0.3
 _BACK_OFF = 4.0  # Each stall doubles the patience, and this much time halves it again.
 _DOUBLINGS_MAX = 4
 

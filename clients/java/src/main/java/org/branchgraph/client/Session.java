@@ -57,6 +57,7 @@ final class Session implements Connection.Listener {
   private static final int LATE_TICKS = 3;
   private static final int SECOND_LINE_TICKS = 5;
   private static final int SILENT_TICKS = 12;
+  private static final int QUEUE_GONE_TICKS = 6;
   private static final int CALM_TICKS = 100;
   private static final int DEAD_TICKS = 600;
 
@@ -569,7 +570,7 @@ final class Session implements Connection.Listener {
 
     @Override
     public boolean couldLeave() {
-      return calmTicks == CALM_TICKS
+      return calmTicks >= QUEUE_GONE_TICKS
           && awaited.values().stream().anyMatch(call -> call.leavesIfStalled)
           && awaited.values().stream().allMatch(call -> call.bytes <= LARGE_BYTES)
           && !connection.isWithinMessage()
