@@ -112,6 +112,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [catalog-changes](design/catalog-changes.md) | Making each change to the catalog act once |
 | [steward](design/steward.md) | Founding a cluster, and moving and splitting its shards |
 | [relief](design/relief.md) | When and how an overloaded lane is relieved |
+| [slow-leaders](design/slow-leaders.md) | A leader that finds by itself that it is slow, and placing leaders on quiet machines |
 | [cold-successors](design/cold-successors.md) | What a cold successor costs |
 | [rolling-upgrades](design/rolling-upgrades.md) | Rolling upgrades rest on one number |
 | [usage-and-quotas](design/usage-and-quotas.md) | Usage is counted where requests arrive |

@@ -1,5 +1,7 @@
 # When and how an overloaded lane is relieved
 
+> Partly replaced. A lane now has 24 forks, and a slowed lane helps itself: see [slow-leaders.md](slow-leaders.md).
+
 ## The problem
 
 On 600 nodes the busiest machine had twice the median's packets. In the 160 s before the load ended, the steward made about 45 splits, 75 handovers and 35 copies, and it never came to rest.

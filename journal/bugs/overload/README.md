@@ -56,5 +56,5 @@
 | [watch-decodes-what-it-drops](watch-decodes-what-it-drops.md) | A watch over appends to a long series stalled the cluster |
 | [wide-commit-stops-writes](wide-commit-stops-writes.md) | A wide commit stopped all writes when its gateway died |
 | [wrong-estimate-ends-a-node](wrong-estimate-ends-a-node.md) | Any wrong estimate of memory ended a node |
-| [hot-shards-pass-from-machine-to-machine](hot-shards-pass-from-machine-to-machine.md) | Hot shards pass from one overloaded machine to the next (open) |
+| [hot-shards-pass-from-machine-to-machine](hot-shards-pass-from-machine-to-machine.md) | Hot shards pass from one overloaded machine to the next; they still settle too slowly (open) |
 | [slow-culprit-escapes-its-verdict](slow-culprit-escapes-its-verdict.md) | A request that was slow to drop its memory escaped its verdict |

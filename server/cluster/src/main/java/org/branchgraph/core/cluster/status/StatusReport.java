@@ -217,7 +217,7 @@ public final class StatusReport {
             .map(replica -> PlacedGroups.name(replica.getGroup()))
             .toList());
     nodeProblem(
-        "Its messages are late or lost, or its processor time is stolen, so others lead for it",
+        "Its messages are late or lost, its disk is slow, or its processor time is stolen, so others lead for it",
         node ->
             node.getState() == NodeStatus.State.UP
                 && NodeRoster.row(census.view, node.getPeerAddress()).getSlow());
