@@ -409,6 +409,13 @@ public final class Transaction extends Bag.Member {
         : View.of(layers.catalog().view(), branch(), snapshot());
   }
 
+  /** See {@link WeakSnapshot#confineToOneEntity}. */
+  public void confineToOneEntity() {
+    if (snapshot instanceof WeakSnapshot weak) {
+      weak.confineToOneEntity();
+    }
+  }
+
   /** See {@link WeakSnapshot#lookForCut}. */
   public void lookForCut() {
     if (snapshot instanceof WeakSnapshot weak) {

@@ -75,12 +75,26 @@ public final class LayerReader {
   /**
    * A weak read. This lane's own replica can mostly answer it at once. It does not wait for a shard
    * to find a leader.
-   *
-   * @param recent whether the replica chooses the stamp, as with {@link Freshness#RECENT}
    */
-  public LayerPages get(
+  public LayerPages getAt(
+      int layer, long stamp, List<Span> spans, int limit, boolean content, Deadline deadline) {
+    return get(layer, stamp, 0, false, spans, limit, content, deadline);
+  }
+
+  /**
+   * As {@link #getAt}, but the replica chooses the stamp, as with {@link Freshness#RECENT}.
+   *
+   * @param lowest 0, or as {@link GetRequest#getLowestStamp}
+   */
+  public LayerPages getRecent(
+      int layer, long stamp, long lowest, List<Span> spans, int limit, boolean content, Deadline deadline) {
+    return get(layer, stamp, lowest, true, spans, limit, content, deadline);
+  }
+
+  private LayerPages get(
       int layer,
       long stamp,
+      long lowest,
       boolean recent,
       List<Span> spans,
       int limit,
@@ -99,6 +113,7 @@ public final class LayerReader {
         GetRequest.newBuilder()
             .setLayer(layer)
             .setStamp(stamp)
+            .setLowestStamp(lowest)
             .setFreshness(recent ? Freshness.RECENT : Freshness.EXACT)
             .setLimit(limit)
             .setContent(content);

@@ -98,10 +98,10 @@ public record Liveness(Rpc rpc, Catalog catalog, Clock clock, ViewReader reader)
       long recent = clock.now() - LEASE;
       return !reader
           .layers()
-          .get(
+          .getRecent(
               branch.getId(),
               recent,
-              true,
+              0,
               ANY_RECORD,
               1,
               false,

@@ -270,6 +270,9 @@ final class ClientTransaction implements Task {
     }
     transaction = transactions.begin(begin, kind, deadline);
     transaction.keepOn(account);
+    if (reads && request.getLast() && request.getGet().getIdsCount() == 1) {
+      transaction.confineToOneEntity();
+    }
     return transaction;
   }
 

@@ -73,6 +73,7 @@ public final class WeakSnapshot implements Snapshot {
   /** The snapshot cannot drop below what was demanded, or what was seen. */
   private long lowest;
 
+  private boolean ofOneEntity;
   private boolean present;
   private boolean hasRead;
   private boolean pinned;
@@ -144,10 +145,9 @@ public final class WeakSnapshot implements Snapshot {
           layers
               .reader()
               .layers()
-              .get(
+              .getAt(
                   layers.id(),
                   later,
-                  false,
                   List.of(span.since(stamp)),
                   limit,
                   false,
@@ -181,6 +181,11 @@ public final class WeakSnapshot implements Snapshot {
   /** Counts as read what the client has from elsewhere, and holds only from this stamp on. */
   public void relyOn(long since) {
     lowest = Math.max(lowest, Math.min(since, stamp));
+  }
+
+  /** Only one entity will be read, so a leader that has been quiet may keep to its last stamp. */
+  public void confineToOneEntity() {
+    ofOneEntity = true;
   }
 
   /** The client knows the stamp, if there is one yet. */
@@ -316,11 +321,11 @@ public final class WeakSnapshot implements Snapshot {
       oldest = stamp;
       behindFence |= stamp < floor.stamp();
     } else if (stamp == 0) {
-      oldest = freshEnough();
-
-      LayerPages reply =
-          layers.reader().layers().get(layers.id(), oldest, true, spans, limit, content, deadline);
-
+      long wanted = freshEnough(layers.isWide() ? LAG_ON_MANY_SHARDS : LAG_ON_ONE_SHARD);
+      oldest = ofOneEntity ? freshEnough(LAG_ON_ONE_SHARD) : wanted;
+      long least = oldest < wanted ? oldest : 0;
+      LayerReader own = layers.reader().layers();
+      LayerPages reply = own.getRecent(layers.id(), wanted, least, spans, limit, content, deadline);
       stamp = reply.stamp();
       oldest = stamp;
       if (reply.validUntil() >= stamp) {
@@ -330,7 +335,7 @@ public final class WeakSnapshot implements Snapshot {
     Layer exact = View.layer(layers.branch(), stamp, false);
     LayerReader reader = layers.reader().layers();
     return exact.settledAt() == 0
-        ? reader.get(exact.id(), stamp, false, spans, limit, content, deadline)
+        ? reader.getAt(exact.id(), stamp, spans, limit, content, deadline)
         : reader.scan(
             exact.spec(limit, content).build(), spans, deadline, Router.Patience.IMPATIENT);
   }
@@ -346,9 +351,8 @@ public final class WeakSnapshot implements Snapshot {
     return layers.branch().getReadableUntil();
   }
 
-  private long freshEnough() {
-    long recent = takenAt - (layers.isWide() ? LAG_ON_MANY_SHARDS : LAG_ON_ONE_SHARD);
-    return Longs.max(recent, era.firstStamp(), lowest, ownLast, floor.stamp());
+  private long freshEnough(long lag) {
+    return Longs.max(takenAt - lag, era.firstStamp(), lowest, ownLast, floor.stamp());
   }
 
   private boolean dropBack(Fallbacks.Offer offer) {

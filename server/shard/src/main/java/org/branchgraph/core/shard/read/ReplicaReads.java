@@ -6,6 +6,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.core.catalog.Shard;
@@ -29,7 +30,6 @@ import org.branchgraph.core.shard.RefreshRequest;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.ScanLayerRequest;
 import org.branchgraph.core.shard.ScanSpec;
-import org.branchgraph.core.shard.leader.Proposer;
 import org.branchgraph.core.shard.leader.ReadLeases;
 import org.branchgraph.core.shard.state.LayerHolds;
 import org.branchgraph.core.shard.state.Locks;
@@ -125,7 +125,8 @@ public final class ReplicaReads {
   }
 
   /** It does not wait: a read that has to gets a fiber. */
-  public Promise<LayerPagesMessage> get(GetRequest request) {
+  public Promise<LayerPagesMessage> get(GetRequest asked) {
+    GetRequest request = withoutEntry(asked);
     List<Span> spans = Span.of(request.getSpansList());
     LayerPages found =
         request.getContent() || request.getFreshness() == Freshness.LATEST
@@ -140,6 +141,20 @@ public final class ReplicaReads {
     return found != null
         ? Promise.of(found.toMessage())
         : lane.spawn(() -> getInTurn(request, spans).toMessage());
+  }
+
+  /**
+   * Lowers the stamp to the highest that needs no entry, where the reader allows that. A quiet
+   * leader has committed nothing above it.
+   */
+  private GetRequest withoutEntry(GetRequest request) {
+    if (request.getLowestStamp() == 0 || !replica.isLeader()) {
+      return request;
+    }
+    long covered = coveredUntil();
+    return covered >= request.getLowestStamp() && covered < request.getStamp()
+        ? request.toBuilder().setStamp(covered).build()
+        : request;
   }
 
   private LayerPages getInTurn(GetRequest request, List<Span> spans) {
@@ -371,10 +386,15 @@ public final class ReplicaReads {
     if (stamp <= state.closed()) {
       return true;
     }
-    Proposer proposer = replica.requireLeader().proposer;
-    proposer.advance(stamp);
-    return proposer.ceilingHolds()
-        && (stamp <= state.progress().getCeiling() || stamp <= replica.log().quiescedCeiling());
+    replica.requireLeader().proposer.advance(stamp);
+    return stamp <= coveredUntil();
+  }
+
+  /** For the leader: no later one will stamp at or below this. */
+  private long coveredUntil() {
+    return replica.requireLeader().proposer.ceilingHolds()
+        ? Longs.max(state.closed(), state.progress().getCeiling(), replica.log().quiescedCeiling())
+        : state.closed();
   }
 
   private Locks.@Nullable Hold pendingAt(
