@@ -1,6 +1,6 @@
 # Shorter waits on a lane that gathers
 
-This design was first left out for its cost. It is in the product with [two changes](#what-was-added).
+This design was first left out for its cost. It is in the product with [three changes](#what-was-added).
 
 This changes the beat and the ticks of [pace.md](pace.md), and removes the holding of reads in [reply-bursts.md](reply-bursts.md).
 
@@ -92,3 +92,15 @@ None was kept.
 
 - **A leader's own sync wakes nobody** (`LogSync`). It nearly always ends before a follower's acknowledgement comes, so the turn that reads the acknowledgement notices it. It wakes the lane only if it is the last thing that a commit lacks, or if another sync is due.
 - **A lane that is filling doubles its beat**, from 70% of its time until it is below 45%. Time that a lane oversleeps counts as work, so a host that withholds its core lengthens the beat too.
+- **So does a lane whose replication takes over 4 ms, if its callers are pipelined.** With 24 forks to a lane, a beat of 4 ms means four times the entries and syncs of 0.5.0. On 1,000 nodes I estimate that at 23 cores of 144, for 2 ms of a median edit of 25.
+  Callers that block keep the short beat, since their pace depends on it. `BatchingTest` counts the entries at a round trip of 5 ms. It has not been timed across machines.
+
+`paced-night.json`'s form ran once on each build, in turn: 9 nodes on 8 cores of a busy machine, 45 forks, 3,078 commits a second, 0.75 new forks a second, no collection, and 13 s after 50 of warm-up.
+The new build also has half the packing and fast takeover.
+
+| | Median | p99 | On pace | µs a commit, without the compilers |
+| --- | --- | --- | --- | --- |
+| 0.5.0, on one leader | 7.3, 2.0, 12.4 | 26, 12, 34 | All | 528 |
+| d8aa6eff, on two | 5.5, 2.7, 10.1 | 19, 12, 28 | All | 664 |
+
+So the edit misses its 5 ms by half a millisecond. A blocking read was never held, and is now slower, since the tick is longer.
