@@ -87,7 +87,13 @@ public final class LayerReader {
    * @param lowest 0, or as {@link GetRequest#getLowestStamp}
    */
   public LayerPages getRecent(
-      int layer, long stamp, long lowest, List<Span> spans, int limit, boolean content, Deadline deadline) {
+      int layer,
+      long stamp,
+      long lowest,
+      List<Span> spans,
+      int limit,
+      boolean content,
+      Deadline deadline) {
     return get(layer, stamp, lowest, true, spans, limit, content, deadline);
   }
 

@@ -99,13 +99,7 @@ public record Liveness(Rpc rpc, Catalog catalog, Clock clock, ViewReader reader)
       return !reader
           .layers()
           .getRecent(
-              branch.getId(),
-              recent,
-              0,
-              ANY_RECORD,
-              1,
-              false,
-              deadline.halfWithin(REPLICA_MILLIS))
+              branch.getId(), recent, 0, ANY_RECORD, 1, false, deadline.halfWithin(REPLICA_MILLIS))
           .retired();
     } catch (Failure noAnswer) {
       return false;

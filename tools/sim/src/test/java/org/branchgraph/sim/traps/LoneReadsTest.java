@@ -52,7 +52,8 @@ class LoneReadsTest {
           for (int level = 1; level <= STEPS; level++) {
             SimBranch writer = stage.via(stage.world.random().nextInt(3));
             levels.put(raise(stage, writer, level), level);
-            stage.world.sleep(stage.world.random().nextLong(1L << stage.world.random().nextInt(13)));
+            stage.world.sleep(
+                stage.world.random().nextLong(1L << stage.world.random().nextInt(13)));
             reads.add(read(stage, stage.via(stage.world.random().nextInt(3))));
             assertThat(read(stage, writer).level()).isEqualTo(level);
             disturb(stage, level);
