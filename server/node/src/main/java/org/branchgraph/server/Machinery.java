@@ -69,6 +69,7 @@ record Machinery(
     var replication =
         new RaftReplication(
             new LocalFolder(folder.log(), tallies, folder.holdsOnlyCopy()), wires, store, alarms);
+    replication.paceBy(pacer);
     return new Machinery(
         transport,
         store,

@@ -12,7 +12,7 @@ import org.branchgraph.raft.wal.Wal;
  *
  * @param syncs for the log's syncs alone, which must never queue behind other work
  * @param salts is used by several threads
- * @param transferRate the bytes a second for all snapshots together, while the log is busy
+ * @param transferRate the bytes a second for all snapshots together, at most
  */
 public record Platform(
     Folder folder,
@@ -21,14 +21,10 @@ public record Platform(
     Background workers,
     LongSupplier wallMillis,
     RandomGenerator salts,
-    long transferRate,
-    long quietTransferRate) {
-
-  private static final int QUIET_RATE_FACTOR = 16;
+    long transferRate) {
 
   static Platform local(LocalFolder folder, Alarm alarm) {
-    // Loading 128 MiB a second takes most of a core, which a small node's clients would miss.
-    long transferRate = Math.clamp(16L * Runtime.getRuntime().availableProcessors(), 32, 128) << 20;
+    long transferRate = Math.clamp(256L * Runtime.getRuntime().availableProcessors(), 512, 2048) << 20;
     return new Platform(
         folder,
         Wal.SEGMENT_BYTES,
@@ -36,7 +32,6 @@ public record Platform(
         Threads.many("log-worker", alarm),
         System::currentTimeMillis,
         new SecureRandom(),
-        transferRate,
-        QUIET_RATE_FACTOR * transferRate);
+        transferRate);
   }
 }

@@ -1,5 +1,6 @@
 package org.branchgraph.raft;
 
+import org.branchgraph.core.runtime.Pacer;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
@@ -65,6 +66,11 @@ public final class RaftReplication implements Replication, Closeable {
     this(folder, wires, store, alarms, policyFor(folder.path()));
   }
 
+  /** Has snapshots give way to the node's clients. */
+  public void paceBy(Pacer pacer) {
+    host.transfers().paceBy(pacer);
+  }
+
   private static Checkpoints.Policy policyFor(Path folder) throws IOException {
     long diskBytes = Files.createDirectories(folder).toFile().getTotalSpace();
     return Checkpoints.Policy.forNode(Runtime.getRuntime().maxMemory(), diskBytes);
@@ -110,8 +116,7 @@ public final class RaftReplication implements Replication, Closeable {
             syncs,
             platform.workers(),
             alarm,
-            new Transfers(
-                platform.transferRate(), platform.quietTransferRate(), wal::appendedRecords));
+            new Transfers(platform.transferRate()));
     try {
       recover();
     } catch (IOException e) {

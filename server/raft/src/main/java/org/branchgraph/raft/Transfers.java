@@ -1,5 +1,7 @@
 package org.branchgraph.raft;
 
+import org.jspecify.annotations.Nullable;
+import org.branchgraph.core.runtime.Pacer;
 import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.List;
@@ -21,27 +23,25 @@ final class Transfers {
   /** So long a snapshot that did not fit is not tried again. */
   private static final long REFUSAL_NANOS = 20_000_000_000L;
 
-  /** One lane of forks makes its replicas log more, and a node's part of main less. */
-  private static final long BUSY_RECORDS_PER_SECOND = 100;
+  /** What reading or storing a byte of a snapshot takes. */
+  private static final long NANOS_PER_BYTE = 3;
 
   private static final long SECOND_NANOS = 1_000_000_000L;
 
   private final long bytesPerSecond;
-  private final long quietBytesPerSecond;
-  private final LongSupplier loggedRecords;
   private final Map<Integer, Long> unloadedBytes = new HashMap<>();
   private final Map<Integer, Long> refusedAtNanos = new TreeMap<>();
   private final Map<Integer, Holder> holders = new ConcurrentSkipListMap<>();
   private final Map<Integer, List<KeyRange>> claims = new HashMap<>();
   private long freeAtNanos = Long.MIN_VALUE;
-  private long countedAtNanos;
-  private long countedRecords;
-  private boolean busy;
+  private volatile @Nullable Pacer pacer;
 
-  Transfers(long bytesPerSecond, long quietBytesPerSecond, LongSupplier loggedRecords) {
-    this.quietBytesPerSecond = quietBytesPerSecond;
-    this.loggedRecords = loggedRecords;
+  Transfers(long bytesPerSecond) {
     this.bytesPerSecond = bytesPerSecond;
+  }
+
+  void paceBy(Pacer node) {
+    pacer = node;
   }
 
   void register(int group, Lane lane, StateMachine machine) {
@@ -55,22 +55,14 @@ final class Transfers {
   /** Waits for the turn of so many bytes, read from the store or written to it. */
   void pace(Lane lane, int bytes) {
     lane.sleep(reserve(lane.nanos(), bytes) / 1_000_000);
+    if (pacer instanceof Pacer node) {
+      node.rest(lane, NANOS_PER_BYTE * bytes);
+    }
   }
 
   private synchronized long reserve(long nowNanos, int bytes) {
-    long passed = Math.abs(nowNanos - countedAtNanos);
-    if (passed >= SECOND_NANOS / 4) {
-      long records = loggedRecords.getAsLong();
-      // An old count says nothing of the present.
-      busy =
-          passed > SECOND_NANOS
-              || records - countedRecords
-                  > BUSY_RECORDS_PER_SECOND * (double) passed / SECOND_NANOS;
-      countedRecords = records;
-      countedAtNanos = nowNanos;
-    }
     long start = Math.max(freeAtNanos, nowNanos);
-    freeAtNanos = start + bytes * SECOND_NANOS / (busy ? bytesPerSecond : quietBytesPerSecond);
+    freeAtNanos = start + bytes * SECOND_NANOS / bytesPerSecond;
     return start - nowNanos;
   }
 

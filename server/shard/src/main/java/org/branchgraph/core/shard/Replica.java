@@ -143,6 +143,7 @@ public final class Replica implements StateMachine {
     longSearches = new Batcher<>(lane, search);
     state =
         new ShardState(store, keys, locks, spoken, () -> log == null ? 0 : log.closedOutsideLog());
+    state.onUserCommit = pacer::noteRequest;
     records = new ReplicaRecords(store, rows, state);
     types = new TypeIndex(this, lane, records, typeLists);
     watches = new Watches(this, lane, records, types);
@@ -344,8 +345,7 @@ public final class Replica implements StateMachine {
     return lane.offload(() -> journal.changes(after, until, positionsMax)).await();
   }
 
-  /** As {@link #changes}, in the background. */
-  public ChangedPositions changesInTurn(long after, long until, int positionsMax) {
+  public ChangedPositions changesInBackground(long after, long until, int positionsMax) {
     return pacer.run(lane, () -> journal.changes(after, until, positionsMax));
   }
 

@@ -1,5 +1,6 @@
 package org.branchgraph.core.sync;
 
+import com.google.protobuf.MessageLite;
 import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
@@ -38,6 +39,8 @@ import org.branchgraph.core.view.Views;
 
 /** Serves both ends of sync on one lane. */
 public final class SyncApi {
+  private static final long NANOS_PER_CHUNK_BYTE = 10;
+
   private static final String DEFAULT_ORIGIN = "origin";
 
   private SyncApi() {}
@@ -85,10 +88,18 @@ public final class SyncApi {
             sending.run();
           }
           return gate.pass(
-              Runs.firstBranch(request), deadline, () -> source.cut(request, deadline));
+              Runs.firstBranch(request), deadline, () -> paidFor(source.cut(request, deadline), rpc));
         });
     registerTarget(api, rpc, catalog, clock, router, views, reader, heap, gate);
     registerUpkeep(api, catalog, clock);
+  }
+
+  /** Waits until the node's clients can spare the work on these chunks. */
+  private static <M extends MessageLite> M paidFor(M chunks, Rpc rpc) {
+    if (rpc.pacer().hasClients()) {
+      rpc.pacer().rest(rpc.lane(), NANOS_PER_CHUNK_BYTE * chunks.getSerializedSize());
+    }
+    return chunks;
   }
 
   private static void registerUpkeep(Api api, Catalog catalog, Clock clock) {
@@ -155,7 +166,7 @@ public final class SyncApi {
               deadline,
               () ->
                   new ChunkInbox(catalog, clock, router, reader, heap, caller)
-                      .apply(origin, request, deadline));
+                      .apply(origin, paidFor(request, rpc), deadline));
         });
     api.serve(
         SyncTargetGrpc.getSpreadMethod(),

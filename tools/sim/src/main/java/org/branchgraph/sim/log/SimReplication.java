@@ -269,7 +269,6 @@ public final class SimReplication {
             process.background(),
             () -> host.wallMicros() / 1000,
             random.child("salts"),
-            TRANSFER_RATE,
             TRANSFER_RATE);
     Checkpoints.Policy policy =
         new Checkpoints.Policy(

@@ -61,7 +61,7 @@ final class ScanCache {
       return EarlierScan.NONE;
     }
     long since = began.getSafe() - 1;
-    ChangedPositions changes = replica.changesInTurn(since, END_OF_TIME, CHANGES_MAX);
+    ChangedPositions changes = replica.changesInBackground(since, END_OF_TIME, CHANGES_MAX);
     boolean complete = changes.until() == END_OF_TIME && replica.horizon().getJournal() <= since;
     return complete && isCurrent()
         ? new EarlierScan(segments, changes.positions())

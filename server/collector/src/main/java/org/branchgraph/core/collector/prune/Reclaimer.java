@@ -23,7 +23,6 @@ public final class Reclaimer {
   private static final long CHECK_MILLIS = 2000;
   private static final long FREED_BYTES_MIN = 256 << 10;
   private static final int SHARD_PER_FREED = 4;
-  private static final int REST_PER_WORK = 10;
   private static final long CONTENT_REST_MILLIS = 60_000;
   private static final KeyRange ALL_CONTENT =
       KeyRange.ofPositions(Column.CONTENT, 0, Long.MAX_VALUE);
@@ -61,7 +60,6 @@ public final class Reclaimer {
   }
 
   private void reclaimAll() {
-    long began = lane.nanos();
     Room room = store.room();
     if (room.isFull() && !hasBeenFull) {
       // What was freed before the node started has not been counted.
@@ -80,7 +78,6 @@ public final class Reclaimer {
         reclaim(replica);
       }
     }
-    lane.sleep(REST_PER_WORK * (lane.nanos() - began) / 1_000_000);
   }
 
   /**

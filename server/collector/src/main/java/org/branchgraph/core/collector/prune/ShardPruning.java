@@ -140,7 +140,7 @@ final class ShardPruning {
     long seeksPerScan =
         rpc.lane().offload(() -> store.approximateBytes(all)).await() / BYTES_SCANNED_PER_SEEK;
     for (long after = since; after < horizon; ) {
-      ChangedPositions changes = replica.changesInTurn(after, horizon, POSITIONS_PER_WINDOW);
+      ChangedPositions changes = replica.changesInBackground(after, horizon, POSITIONS_PER_WINDOW);
       double windows = (double) (horizon - after) / (changes.until() - after);
       if (windows * changes.positions().length > Math.max(SEEKS_MIN, seeksPerScan)) {
         pruneAll();

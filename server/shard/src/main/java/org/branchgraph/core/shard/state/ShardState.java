@@ -71,6 +71,9 @@ public final class ShardState {
 
   public long commitsApplied;
 
+  /** Runs for each commit that is no job's own. Clients wait for followers too. */
+  public Runnable onUserCommit = () -> {};
+
   public ShardState(
       Store store,
       MetaKeys keys,
@@ -298,6 +301,9 @@ public final class ShardState {
       indexer.add(commit, journal, next.getClosed(), batch);
       activity.written(layer, stamp, false, batch);
       commitsApplied++;
+      if (commit.getAuthor() != 0) {
+        onUserCommit.run();
+      }
       long noted = -1;
       for (PageCursor write = PageCursor.of(commit.getRecords()); write.valid(); write.next()) {
         batch.put(Column.GRAPH, write.storedKey(layer, stamp), StoredValues.of(write));
