@@ -24,7 +24,8 @@ public record Platform(
     long transferRate) {
 
   static Platform local(LocalFolder folder, Alarm alarm) {
-    long transferRate = Math.clamp(256L * Runtime.getRuntime().availableProcessors(), 512, 2048) << 20;
+    long transferRate =
+        Math.clamp(256L * Runtime.getRuntime().availableProcessors(), 512, 2048) << 20;
     return new Platform(
         folder,
         Wal.SEGMENT_BYTES,

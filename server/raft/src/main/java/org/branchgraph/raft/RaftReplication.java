@@ -1,6 +1,5 @@
 package org.branchgraph.raft;
 
-import org.branchgraph.core.runtime.Pacer;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
@@ -23,6 +22,7 @@ import org.branchgraph.core.log.Replication;
 import org.branchgraph.core.log.StateMachine;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Pacer;
 import org.branchgraph.core.store.Store;
 import org.branchgraph.raft.wal.LocalFolder;
 import org.branchgraph.raft.wal.Wal;

@@ -1,17 +1,16 @@
 package org.branchgraph.raft;
 
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.core.runtime.Pacer;
 import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.LongSupplier;
 import org.branchgraph.core.log.StateMachine;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Pacer;
 import org.branchgraph.core.store.KeyRange;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node's snapshot transfers share: a rate, room, and the right to overwrite part of the

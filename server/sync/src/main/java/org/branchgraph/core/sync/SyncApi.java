@@ -1,9 +1,9 @@
 package org.branchgraph.core.sync;
 
-import com.google.protobuf.MessageLite;
 import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
+import com.google.protobuf.MessageLite;
 import java.util.List;
 import org.branchgraph.api.ApplyResult;
 import org.branchgraph.api.SpreadResult;
@@ -88,7 +88,9 @@ public final class SyncApi {
             sending.run();
           }
           return gate.pass(
-              Runs.firstBranch(request), deadline, () -> paidFor(source.cut(request, deadline), rpc));
+              Runs.firstBranch(request),
+              deadline,
+              () -> paidFor(source.cut(request, deadline), rpc));
         });
     registerTarget(api, rpc, catalog, clock, router, views, reader, heap, gate);
     registerUpkeep(api, catalog, clock);
