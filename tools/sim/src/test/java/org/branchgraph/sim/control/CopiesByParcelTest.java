@@ -113,9 +113,9 @@ class CopiesByParcelTest {
   /** While the rows arrive, or from the parcel's end until after its adoption. */
   private static void awaitSomeStep(World world, SimNode receiver) {
     if (world.chance(0.7)) {
-      world.await("the parcel", 60_000, () -> hasParcel(receiver));
+      world.await("the parcel", 5000, () -> hasParcel(receiver));
     }
-    world.sleep(world.random().nextInt(150));
+    world.sleep(world.random().nextInt(100));
   }
 
   private static boolean hasParcel(SimNode node) {
