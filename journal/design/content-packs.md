@@ -42,6 +42,7 @@ New forks then no longer mix with it, which was the harm. Packs begin with clust
 ## Compression before the log
 
 The gateway compresses a commit's contents, and those bytes go through the network, the log and the write buffer into each replica's pack. Over 8 MiB a commit is left to the replicas, so that the heap's limits for large commits stay as they were.
+The first version held a large content three times while it packed it, and twice in the scrubber, where RocksDB had used no heap. Both now go block by block.
 Zstandard at level 1 replaces LZ4, since the project had it already. A content has a table of its 64 KiB blocks, so a range can be read alone. No call asks for a range yet, and so no code does that.
 
 ## Snapshots
@@ -61,3 +62,36 @@ Each shard is still sent by its leader alone. Two replicas are never at the same
 Giving a node up after 60 s copies 150 GB for a reboot, and as much again to even things out. It is the problem of renting or buying: wait as long as the copy takes, and the time without a third replica is at most twice the least possible.
 So `absent_after_millis` counts once for each 24 GB, a minute at 400 MB/s, and at most ten times. Small nodes wait as before.
 
+## Measured
+
+All on one shared and saturated machine, so times are rough and counts are not. The figures before are from an earlier day, with the same programs.
+
+**Erasing.** One node holds 1,200 MB of `main`. Four times a fork writes 300 MB, with one content of `main` for each 400, and is erased. One run.
+
+| | Blob files | Packs |
+| --- | --- | --- |
+| Written to get the room back | 1,333 MB, when 670 MB were dead | 10 MB in all, of which RocksDB's compactions of the journal wrote 8. A thread that wrote under 1 MB in a night is not counted |
+| Content on disk after each night | It grew until 35% was dead | 1,200 to 1,202 MB |
+
+**Refilling** a new process with 1,280 MB in six shards, from the first snapshot's start. The three nodes shared ten cores.
+
+| | Seconds | MB/s | Written for each byte kept |
+| --- | --- | --- | --- |
+| Spool and rows | 10 to 14 | 93 to 130 | 3 |
+| Parcels, two runs | 7.6; 7.7 | 171; 165 | 1.14 |
+| And six copies begun at once, until `up` has returned | 6.8 | 187 | 1.15 |
+| The same run, until the log says that the last of the six is installed | 4.1 | 310 | |
+| The same beside 1,000 commits a second | 11.6, against 37 | 112 | 1.28, with the commits |
+| `cp` and `sync` | 1.2 to 2.0 | | |
+
+I expected the first step to reach 400 MB/s. But the controller began only one copy to a node each second, because each raises a number in the node's row, and one update can change a row only once.
+The copies of one round now share that number, as a cluster's founders and the halves of a split do.
+
+## What stands in the way
+
+- **The aim of 400 MB/s was missed.** In the last quiet run the nodes' lanes took 8.7 core-seconds, their compilers 7.9, and the workers that read and write the rows 5.3. The receiver had just started, so its TLS and its parsing ran cold for much of the four seconds. No longer copy was timed.
+- Each transfer has one chunk on its way at a time, and a chunk is parsed into rows on the receiver's lane.
+- A busy node's transfers are held to a fixed rate, not to the [pacer](pacer.md)'s share, since what they take from clients is mostly disk and network.
+- Adopted tables are merged with the other tiers like any, which wrote 70 MB of the 1,470. A merge could move a table that overlaps nothing.
+- Small packs are not joined. A store that takes a trickle of content gets a file at each flush, as it did with blobs.
+- A sync's records are compressed as a whole for the log, so each replica compresses their content again: 4 µs for 1,000 bytes. Level -1 would take 2.3 µs, and 58% more room for a CSV series.
