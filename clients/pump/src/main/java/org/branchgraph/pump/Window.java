@@ -32,12 +32,13 @@ final class Window {
   }
 
   <T> T pass(Supplier<T> call) {
-    int among = enter();
+    boolean amongFew = enter() <= 2 * least;
+    int widthThen = width();
     long began = nanos.getAsLong();
     try {
       return call.get();
     } finally {
-      leave(nanos.getAsLong() - began, among);
+      leave(nanos.getAsLong() - began, amongFew, widthThen);
     }
   }
 
@@ -61,13 +62,13 @@ final class Window {
     return ++underWay;
   }
 
-  private synchronized void leave(long took, int among) {
-    if (among <= 2 * least) {
+  private synchronized void leave(long took, boolean amongFew, int widthThen) {
+    if (amongFew) {
       usualNanos += WEIGHT_OF_A_CALL * (took - usualNanos);
     }
     boolean prompt = took < Math.max(PROMPT_NANOS, 2 * usualNanos);
     // One outage makes all calls under way slow, and says little about how many fit afterwards.
-    int floor = Math.max(least, Math.min(width, among / 2));
+    int floor = Math.max(least, Math.min(width, widthThen / 2));
     width = Math.max(floor, Math.min(most, width + (prompt ? STEP : -STEP)));
     underWay--;
     // A thousand may be waiting, and no more than these can go on.

@@ -26,7 +26,7 @@ class WindowTest {
   @Test
   void anOutageThatStrikesAllCallsAtOnceOnlyHalvesIt() {
     widthAfter(4, Duration.ofSeconds(1));
-    overlap(10);
+    overlap(5);
     assertThat(window.width()).isEqualTo(5);
   }
 

@@ -1,7 +1,14 @@
 package org.branchgraph.core.shard;
 
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+import com.google.protobuf.ByteString;
+import java.util.Iterator;
+import org.branchgraph.core.graph.PageWriter;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.store.Batch;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.PackedContent;
 import com.github.luben.zstd.Zstd;
-import com.google.protobuf.UnsafeByteOperations;
 import java.util.function.LongConsumer;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
@@ -10,7 +17,8 @@ import org.branchgraph.core.runtime.Fiber;
 
 /**
  * The records that a sync or a restore puts into a layer. They stay compressed on their way through
- * the log, which copies, encrypts and writes each byte several times on every replica.
+ * the log, which copies, encrypts and writes each byte several times on every replica. Content
+ * is compressed once, as the stores will keep it.
  */
 public final class PackedPuts {
   private static final int COMPRESSION_LEVEL = 1;
@@ -22,29 +30,45 @@ public final class PackedPuts {
 
   /** Slow: call it off the lane. */
   public static CompressedPuts compress(Page records) {
-    long first = Long.MAX_VALUE;
-    long last = 0;
+    CompressedPuts.Builder puts = CompressedPuts.newBuilder().setFirstHash(Long.MAX_VALUE);
+    PageWriter bare = new PageWriter();
     for (PageCursor record = PageCursor.of(records); record.valid(); record.next()) {
-      first = Math.min(first, record.hash());
-      last = Math.max(last, record.hash());
+      puts.setFirstHash(Math.min(puts.getFirstHash(), record.hash()));
+      puts.setLastHash(Math.max(puts.getLastHash(), record.hash()));
+      if (record.part() != Part.CONTENT) {
+        bare.add(record);
+      } else if (record.content().isEmpty()) {
+        bare.add(record);
+        puts.addContents(ByteString.EMPTY);
+      } else {
+        bare.add(record.version().toBuilder().clearContent().build());
+        puts.addContents(unsafeWrap(PackedContent.pack(record.content().toByteArray())));
+      }
     }
-    byte[] packed = records.getRecords().toByteArray();
-    return CompressedPuts.newBuilder()
-        .setFrame(UnsafeByteOperations.unsafeWrap(Zstd.compress(packed, COMPRESSION_LEVEL)))
+    byte[] packed = bare.packed().toByteArray();
+    return puts.setFrame(unsafeWrap(Zstd.compress(packed, COMPRESSION_LEVEL)))
         .setBytes(packed.length)
-        .setFirstHash(first)
-        .setLastHash(last)
         .build();
   }
 
-  public static PageCursor of(Rewrite rewrite) {
+  public static void store(Rewrite rewrite, Batch batch) {
+    int layer = rewrite.getLayer();
+    StoredValues.putAll(batch, layer, PageCursor.of(rewrite.getPackedPuts()));
     if (!rewrite.hasCompressedPuts()) {
-      return PageCursor.of(rewrite.getPackedPuts());
+      return;
     }
     CompressedPuts puts = rewrite.getCompressedPuts();
     byte[] packed = Zstd.decompress(puts.getFrame().toByteArray(), puts.getBytes());
     Fiber.countRecords(packed.length / BYTES_PER_COUNTED_RECORD);
-    return new PageCursor(packed, 0, packed.length);
+    Iterator<ByteString> contents = puts.getContentsList().iterator();
+    for (var record = new PageCursor(packed, 0, packed.length); record.valid(); record.next()) {
+      byte[] key = record.storedKey(layer, record.stamp());
+      batch.put(Column.GRAPH, key, StoredValues.of(record));
+      ByteString content = record.part() == Part.CONTENT ? contents.next() : ByteString.EMPTY;
+      if (!content.isEmpty()) {
+        batch.putPacked(key, content.toByteArray());
+      }
+    }
   }
 
   static boolean areIn(Rewrite rewrite) {

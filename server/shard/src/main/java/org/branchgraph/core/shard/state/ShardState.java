@@ -448,7 +448,7 @@ public final class ShardState {
         freedBytes += rewrite.getFreedBytes();
         rewrite.getRemovalsList().forEach(gone -> StoredValues.remove(batch, layer, gone));
         rewrite.getPutsList().forEach(put -> StoredValues.put(batch, layer, put, put.getStamp()));
-        StoredValues.putAll(batch, layer, PackedPuts.of(rewrite));
+        PackedPuts.store(rewrite, batch);
       }
     }
 
