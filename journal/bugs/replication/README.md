@@ -10,6 +10,7 @@
 | [one-broken-link](one-broken-link.md) | With one broken link, calls were refused although a majority was in reach |
 | [restart-deadlock](restart-deadlock.md) | A node that restarted could hang before it served |
 | [resumed-shard-goes-unheard](resumed-shard-goes-unheard.md) | After a full stop, weak reads were refused and then stale although every shard ran |
+| [rolling-crashes-need-snapshots](rolling-crashes-need-snapshots.md) | Members that were down in turn needed snapshots |
 | [skipped-split](skipped-split.md) | A parent's snapshot erased the second copy of its child |
 | [taken-back-and-shut-out](taken-back-and-shut-out.md) | A node that had been taken back turned its clients away for 30 s |
 | [split-just-before-a-cut](split-just-before-a-cut.md) | A node that was cut off just after a split served no reads of the new shard |

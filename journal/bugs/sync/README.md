@@ -40,6 +40,7 @@
 | [keep-trusts-a-slow-clock](keep-trusts-a-slow-clock.md) | `--keep` removes a fresh chain that was made under a slow clock |
 | [keep-trusts-one-clock](keep-trusts-one-clock.md) | `--keep` under a clock that is far ahead removes fresh backups |
 | [large-versions-unrestorable](large-versions-unrestorable.md) | A prop that differed at many forks or tags made a backup unrestorable |
+| [late-partner-diverts-chunks](late-partner-diverts-chunks.md) | A partner that was merely late sent chunks through the command |
 | [leftovers-keep-the-repository-full](leftovers-keep-the-repository-full.md) | Once a failed backup has filled the repository, all later ones fail |
 | [linked-folder-hides-backups](linked-folder-hides-backups.md) | A repository whose `indexes` is a symbolic link lists no backups |
 | [listed-backup-lacks-chunks](listed-backup-lacks-chunks.md) | A backup was listed while its chunks lay elsewhere |
