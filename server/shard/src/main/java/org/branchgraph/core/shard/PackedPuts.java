@@ -1,24 +1,25 @@
 package org.branchgraph.core.shard;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
+import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import java.util.Iterator;
-import org.branchgraph.core.graph.PageWriter;
-import org.branchgraph.core.graph.Part;
-import org.branchgraph.core.store.Batch;
-import org.branchgraph.core.store.Column;
-import org.branchgraph.core.store.PackedContent;
-import com.github.luben.zstd.Zstd;
 import java.util.function.LongConsumer;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.graph.PageWriter;
+import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.runtime.Fiber;
+import org.branchgraph.core.store.Batch;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.PackedContent;
 
 /**
  * The records that a sync or a restore puts into a layer. They stay compressed on their way through
- * the log, which copies, encrypts and writes each byte several times on every replica. Content
- * is compressed once, as the stores will keep it.
+ * the log, which copies, encrypts and writes each byte several times on every replica. Content is
+ * compressed once, as the stores will keep it.
  */
 public final class PackedPuts {
   private static final int COMPRESSION_LEVEL = 1;
