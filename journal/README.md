@@ -139,6 +139,9 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [incremental-collection](design/incremental-collection.md) | Marks and pruning that read only what has changed |
 | [background-work](design/background-work.md) | What collection costs the commits, and how it is paced |
 | [quiet-background](design/quiet-background.md) | Marking, pruning and feeding the catalog less often |
+| [pacer](design/pacer.md) | One share for all of a node's background work, by what it costs the clients |
+| [dead-nodes](design/dead-nodes.md) | Collection without a node that stays away |
+| [passes-among-slow-nodes](design/passes-among-slow-nodes.md) | Why no pass ended on 1,000 nodes, and what an empty one costs |
 | [kept-entities](design/kept-entities.md) | Entities that are roots of their own |
 
 ## Merge, sync and backup

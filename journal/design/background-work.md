@@ -1,6 +1,6 @@
 # What collection costs the commits
 
-> Partly replaced. Marks and pruning now [read only what has changed](incremental-collection.md), an option that is rejected below.
+> Partly replaced. Marks and pruning now [read only what has changed](incremental-collection.md), an option that is rejected below. The fixed shares have given way to [one pacer](pacer.md).
 
 ## Problem
 

@@ -45,7 +45,7 @@ I had expected barriers on thousands of branches, or a long step on a lane. Ther
 
 ## What the fix should be
 
-Nothing is changed yet. One machine has one worker, so it cannot show the burst, and a smaller fixed share would only move it.
+[The pacer](../design/pacer.md) has since taken the place of the first three steps. One machine has one worker, so it cannot show the burst, and a smaller fixed share would only move it.
 
 1. **Pace the scan at its source.** Sweeps already keep one request under way for every eight nodes while the cluster is busy. The mark should have one such budget for all its workers, in its plan, and start below it. By itself that gains perhaps half, since calls are then answered sooner.
 2. **Let the reply say when to ask again.** `ScanPage.busy` exists, but only counts the queue. A node should also set it while its lanes are stretched or nearly full, which it already measures for the steward. That sees a neighbour on the same machine, which no count of commits does. A floor of one page in a fixed time bounds the pass.

@@ -128,7 +128,7 @@ public final class Fences {
    */
   private long await(int branch, FenceRequest request, long wanted, Deadline patience) {
     Map<String, Long> best = new HashMap<>();
-    while (true) {
+    for (long unheardBefore = Long.MAX_VALUE; ; ) {
       Set<String> settled = Set.copyOf(Maps.filterValues(best, stamp -> stamp >= wanted).keySet());
       Answers answers = polls.submit(new Question(request, settled)).await();
       answers
@@ -140,9 +140,12 @@ public final class Fences {
       for (String node : answers.awaited()) {
         fenced = Math.min(fenced, best.getOrDefault(node, answers.oldestPossible()));
       }
-      if (fenced >= wanted || patience.passed()) {
+      // Patience is for transactions. Late nodes are asked for as long as they get fewer.
+      long unheard = answers.awaited().stream().filter(node -> !best.containsKey(node)).count();
+      if (fenced >= wanted || (patience.passed() && (unheard == 0 || unheard >= unheardBefore))) {
         return fenced;
       }
+      unheardBefore = unheard;
       lane.sleep(REPOLL_MILLIS);
     }
   }
