@@ -205,7 +205,8 @@ final class Flags {
     Parallel.forEach(
         branch.lane(),
         byShard.stream().flatMap(all -> Lists.partition(all, PER_SHARD).stream()).toList(),
-        Math.min(byShard.size(), branch.rpc().pacer().hasClients() ? COMMITS_AT_ONCE : SHARDS_AT_ONCE),
+        Math.min(
+            byShard.size(), branch.rpc().pacer().hasClients() ? COMMITS_AT_ONCE : SHARDS_AT_ONCE),
         commit);
   }
 
