@@ -14,7 +14,7 @@ So the test had passed by its choice of seed. Five seeds cannot say whether the 
 **Cause, from the log of seed 1.** A lane that is 100% busy makes its whole machine answer late. The placement controller then moves all that the machine leads, and two hot shards of one copyset, 83 and 84, get the same successor.
 That was n13, then n8 at 17 s, n3 at 26 s and n13 again at 32 s. Each was full at once, and its machine late within 5 to 6 s. The split that would help came at 17 s, and its halves went to n8 together. The next came only at 35 s.
 
-**Fix.** A machine with a full lane and 1.3 times the usual machine's commits is not marked when it sends late or loses packets. It counts as congested, and its lane as hot.
+**Fix.** A machine with a full lane and 1.3 times the usual machine's commits is not marked when it sends late or loses packets. It counts as congested, and its lane is relieved after four seconds. With two, one seed of four divided forks that a lane could carry.
 A marked node's busy shard goes only to a lane that has room, counting what that was just given.
 
 The first half alone was worse than the bug. A card that is full keeps the lane below 95%, so the fork was neither handed over nor split, and would have waited 39 s. The small test showed that; the large one had not.
@@ -22,6 +22,8 @@ The first half alone was worse than the bug. A card that is full keeps the lane 
 **Test.** `HotForksTest.aMachineThatIsLateThroughItsOwnForkIsRelievedAndNotShunned` has 12 nodes. Without the first rule, a node was marked on two seeds of three.
 
 ## What stays open
+
+A machine whose card is full while none of its lanes is 80% busy is still taken for faulty, and hands everything over.
 
 The large test is still marked, and now plays two seeds. Shards no longer go round, but it demands that all be over in 15 s, and the last splits come after 15 to 25 s.
 Its cluster has also become tighter: with 24 forks to a lane, a beat of 4 ms and warm followers, a commit takes 11 to 12 packets for 8.6, and the 12 cards are 60 to 65% full on average.

@@ -22,12 +22,11 @@ class HotForksTest {
               machine -> machine.setPacketsPerSecond(Night.PACKETS_PER_SECOND / 2));
           night.scenarios.heat(0, 600);
 
-          for (int second = 0; second < 8; second++) {
+          for (int second = 0; night.scenarios.shardsOfForks().getFirst().size() == 1; second++) {
+            assertThat(second).as("seconds until the fork is divided").isLessThan(15);
             night.run(1);
             assertThat(NodeRoster.all(night.scenarios.map())).noneMatch(NodeRow::getSlow);
           }
-
-          assertThat(night.scenarios.shardsOfForks().getFirst()).hasSizeGreaterThan(1);
         });
   }
 

@@ -49,6 +49,8 @@ final class Relief {
     HOT(2),
     /** It is not full yet, but has no headroom. That is not worth dividing a branch. */
     CROWDED(2),
+    /** Its machine's network card is full, as it is for a moment after any change of leader. */
+    CONGESTED(4),
     UNKNOWN(9),
     COMMON(25);
 
@@ -137,9 +139,10 @@ final class Relief {
     boolean veryBusy =
         lane.requests() > VERY_HOT * rules.getSplitLoad() && (alone || lane.servesOneBranch());
     boolean standsOut = veryBusy || times > (common ? OUTSTANDING : HOT);
-    boolean congested = lane.seat().machine.congested;
-    if (congested ? lane.busy() > OVERLOADED : lane.busy() > SATURATED && standsOut) {
+    if (lane.busy() > SATURATED && standsOut) {
       return Cause.HOT;
+    } else if (lane.seat().machine.congested && lane.busy() > OVERLOADED) {
+      return Cause.CONGESTED;
     } else if (times > OUTSTANDING && !(overloaded && lane.servesOneBranch())) {
       return Cause.CROWDED;
     }
@@ -158,7 +161,13 @@ final class Relief {
     }
     long percent = Math.round(100 * lane.busy());
     Unloading unloading = new Unloading(plan, rules, lane);
-    if (cause == Cause.CROWDED ? unloading.bySheddingOthers() : unloading.byAnyMeans()) {
+    boolean planned =
+        switch (cause) {
+          case CROWDED -> unloading.bySheddingOthers();
+          case CONGESTED -> unloading.byPartingLanes() || unloading.byAnyMeans();
+          case HOT, UNKNOWN, COMMON -> unloading.byAnyMeans();
+        };
+    if (planned) {
       lasted.keySet().removeIf(overload -> overload.lane().equals(lane.name()));
       LOG.info(
           "Relieving {} ({}): a lane is {}% busy with {} requests a second, stretched {} times",

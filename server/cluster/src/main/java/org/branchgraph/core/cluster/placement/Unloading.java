@@ -41,6 +41,8 @@ final class Unloading {
   /** A copy to one of only a few free machines takes longer than to share among the replicas. */
   private static final int FREE_ONE_IN = 4;
 
+  private static final double FILLS_MACHINE = 0.8;
+
   private final Plan plan;
   private final Rules rules;
   private final BusyLane lane;
@@ -99,6 +101,13 @@ final class Unloading {
             group -> !isDominant(group) && handOver(group),
             group -> isDominant(group) && cutsNoBranch(group) && splitWithinSet(group),
             group -> !isDominant(group) && move(group)));
+  }
+
+  /** Where the forks of several lanes fill a machine together, no branch need be divided. */
+  boolean byPartingLanes() {
+    return shards.stream()
+        .filter(group -> group.commitsPerSecond() < FILLS_MACHINE * from.machine.forkCommits())
+        .anyMatch(this::handOver);
   }
 
   private boolean tryInTurn(Stream<Predicate<Census.Group>> remedies) {
