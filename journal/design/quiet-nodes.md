@@ -43,7 +43,8 @@ Of what the profiler could attribute on the shards' lane of the 1,000 nodes, wai
 | No question of who leads beside a bundle, whose own answer shows that | 5 calls a second on each node. The count of a fork's gateway went from 6.2 to under 0.4 |
 | A lane that gathers sends a commit on one shard to a leader that has answered within a minute, not half a second | A call and a round trip for each such commit on a large cluster: 5 questions for 5 commits before, and at most 2 now, in `LeaderQuestionsTest` |
 | A decision is not overdue while it waits for an entry to ride with | Fast takeover had made each one ask who leads, and set followers probing: 57 questions for 20 commits before, and under 5 now |
-| A lone weak read of one entity takes its leader's ceiling for a stamp | An entry with two syncs, for each read that came over 250 ms after its shard's last entry. A count on nine nodes had 2.7 such entries a second on each, those of strong reads included. By estimate that is half of the weak reads of a large `main` |
+| A lone weak read of one entity takes its leader's ceiling for a stamp | An entry with two syncs, for each read that came over 250 ms after its shard's last entry. Eight for 16 reads before, and under four now, in `QuietShardReadsTest`. A count on nine nodes had 2.7 such entries a second on each, those of strong reads included. By estimate that is half of the weak reads of a large `main` |
+| A strong read beyond the ceiling asks for its entry before it proves the lead | No processor time, but a round trip on a quiet shard |
 | Editions of the catalog share the list of nodes, and each node's shards | On 1,000 nodes, 2.8% of such a node went to walking all shards whenever one changed. The thread that walked them every two seconds took 1.4%. Not timed again at that size |
 
 A commit on several shards still asks first. If one of its shards had no majority, its prepares would hold the others' locks for 2 s.

@@ -30,6 +30,7 @@ import org.branchgraph.core.shard.RefreshRequest;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.ScanLayerRequest;
 import org.branchgraph.core.shard.ScanSpec;
+import org.branchgraph.core.shard.leader.Proposer;
 import org.branchgraph.core.shard.leader.ReadLeases;
 import org.branchgraph.core.shard.state.LayerHolds;
 import org.branchgraph.core.shard.state.Locks;
@@ -174,6 +175,11 @@ public final class ReplicaReads {
       return read(spec, spans, at, at, usesRows, false);
     }
     ReadLeases leases = leases(layer);
+    Proposer proposer = replica.requireLeader().proposer;
+    if (request.getStrong().getConfirm() && proposer.now() > coveredUntil()) {
+      // The entry that raises the ceiling can travel while the lead is being proved.
+      proposer.nextEntry();
+    }
     Contention contended = leases.acquire(request.getStrong(), spans);
     if (contended != null) {
       return LayerPages.turnedBack(contended);

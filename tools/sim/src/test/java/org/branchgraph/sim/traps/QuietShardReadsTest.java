@@ -13,17 +13,18 @@ import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.sim.client.Props;
 import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimTransaction;
 import org.junit.jupiter.api.Test;
 
-/** A weak read of one entity, which ends its transaction, on a branch of several shards. */
-class LoneReadsTest {
+/** Reads beyond a shard's ceiling. A lone one is weak, of one entity, and ends its transaction. */
+class QuietShardReadsTest {
   private static final int STEPS = 16;
 
   /** The left entity's level, which every commit raises, and its links, which every second adds. */
   private record Seen(long stamp, long level, int links) {}
 
   @Test
-  void itCostsAQuietShardNoEntryAndStillShowsOtherClientsCommits() {
+  void aLoneReadCostsNoEntryAndStillShowsOtherClientsCommits() {
     Stage.play(
         stage -> {
           SimBranch writer = stage.via(1);
@@ -44,7 +45,7 @@ class LoneReadsTest {
   }
 
   @Test
-  void itsStampHoldsExactlyTheCommitsUpToItThroughChangesOfLeaderForksAndSplits() {
+  void aLoneReadsStampHoldsExactlyTheCommitsUpToItThroughChangesOfLeaderForksAndSplits() {
     Stage.play(
         stage -> {
           NavigableMap<Long, Integer> levels = new TreeMap<>(Map.of(0L, 0));
@@ -64,6 +65,34 @@ class LoneReadsTest {
             assertThat(seen).isEqualTo(new Seen(seen.stamp(), level, level / 2));
           }
         });
+  }
+
+  @Test
+  void aStrongReadWaitsForItsProofAndItsEntryTogether() {
+    Stage.playOnce(
+        stage -> {
+          long roundTrip = 16;
+          stage.world.network().setRoundTripMillis(roundTrip);
+          SimBranch main =
+              stage.cluster.client(stage.node(0)).withStampsOnDemand(true).branch(stage.main);
+          List<Long> extraMillis = new ArrayList<>();
+          for (int level = 1; level <= 9; level++) {
+            raise(stage, main, level);
+            stage.world.sleep(400);
+            long beyondCeiling = millisOfStrongRead(stage, main, level);
+            extraMillis.add(beyondCeiling - millisOfStrongRead(stage, main, level));
+          }
+          assertThat(extraMillis.stream().sorted().toList().get(4)).isLessThan(roundTrip / 2);
+        });
+  }
+
+  private static long millisOfStrongRead(Stage stage, SimBranch main, long level) {
+    long began = stage.world.millis();
+    SimTransaction tx = main.strong();
+    assertThat(tx.number(stage.left, "level")).isEqualTo(level);
+    long took = stage.world.millis() - began;
+    tx.rollback();
+    return took;
   }
 
   private static void disturb(Stage stage, int step) {
