@@ -13,7 +13,7 @@ import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.sim.client.Props;
 import org.branchgraph.sim.client.SimBranch;
-import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.core.runtime.Promise;
 import org.junit.jupiter.api.Test;
 
 /** Reads beyond a shard's ceiling. A lone one is weak, of one entity, and ends its transaction. */
@@ -71,28 +71,22 @@ class QuietShardReadsTest {
   void aStrongReadWaitsForItsProofAndItsEntryTogether() {
     Stage.playOnce(
         stage -> {
-          long roundTrip = 16;
-          stage.world.network().setRoundTripMillis(roundTrip);
           SimBranch main =
               stage.cluster.client(stage.node(0)).withStampsOnDemand(true).branch(stage.main);
-          List<Long> extraMillis = new ArrayList<>();
+          stage.world.network().setRoundTripMillis(60);
+          int early = 0;
           for (int level = 1; level <= 9; level++) {
             raise(stage, main, level);
             stage.world.sleep(400);
-            long beyondCeiling = millisOfStrongRead(stage, main, level);
-            extraMillis.add(beyondCeiling - millisOfStrongRead(stage, main, level));
+            long before = stage.cluster.replication().lastIndexOf(stage.leftShard);
+            Promise<Long> read = stage.attempt(() -> main.read(tx -> tx.number(stage.left, "level")));
+            stage.world.sleep(15);
+            early += stage.cluster.replication().lastIndexOf(stage.leftShard) > before ? 1 : 0;
+            assertThat(read.await()).isEqualTo(level);
           }
-          assertThat(extraMillis.stream().sorted().toList().get(4)).isLessThan(roundTrip / 2);
+          // The others were covered by an idle entry.
+          assertThat(early).isGreaterThanOrEqualTo(4);
         });
-  }
-
-  private static long millisOfStrongRead(Stage stage, SimBranch main, long level) {
-    long began = stage.world.millis();
-    SimTransaction tx = main.strong();
-    assertThat(tx.number(stage.left, "level")).isEqualTo(level);
-    long took = stage.world.millis() - began;
-    tx.rollback();
-    return took;
   }
 
   private static void disturb(Stage stage, int step) {
