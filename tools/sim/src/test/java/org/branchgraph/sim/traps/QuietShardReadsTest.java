@@ -11,9 +11,9 @@ import org.branchgraph.api.Found;
 import org.branchgraph.api.Get;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.sim.client.Props;
 import org.branchgraph.sim.client.SimBranch;
-import org.branchgraph.core.runtime.Promise;
 import org.junit.jupiter.api.Test;
 
 /** Reads beyond a shard's ceiling. A lone one is weak, of one entity, and ends its transaction. */
@@ -79,7 +79,8 @@ class QuietShardReadsTest {
             raise(stage, main, level);
             stage.world.sleep(400);
             long before = stage.cluster.replication().lastIndexOf(stage.leftShard);
-            Promise<Long> read = stage.attempt(() -> main.read(tx -> tx.number(stage.left, "level")));
+            Promise<Long> read =
+                stage.attempt(() -> main.read(tx -> tx.number(stage.left, "level")));
             stage.world.sleep(15);
             early += stage.cluster.replication().lastIndexOf(stage.leftShard) > before ? 1 : 0;
             assertThat(read.await()).isEqualTo(level);
