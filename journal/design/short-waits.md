@@ -104,3 +104,6 @@ The new build also has half the packing and fast takeover.
 | d8aa6eff, on two | 5.5, 2.7, 10.1 | 19, 12, 28 | All | 664 |
 
 So the edit misses its 5 ms by half a millisecond. A blocking read was never held, and is now slower, since the tick is longer.
+
+The price is highest where entries are smallest. `packed.json` at 2,500 commits a second ran once on three nodes, beside 0.5.0, for 120 s. The lanes went from 213 to 321 µs a commit and the syncs from 32 to 62.
+Half the packing and twice the beat make that three times the entries. A long beat for all pipelined callers would take most of it back, and give their median edit its 8 ms again. That is one condition in `Pace.beatMillis`.
