@@ -87,6 +87,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [failover](design/failover.md) | Committing again within 2 s of a node's loss |
 | [shared-log](design/shared-log.md) | One write-ahead log for all groups of a node |
 | [entry-cost](design/entry-cost.md) | What a log entry cost under the Raft library. *Replaced* |
+| [takeover](design/takeover.md) | Replacing a silent leader within some round trips |
 | [thrift](design/thrift.md) | What an entry costs in a quiet group, and for clients that wait |
 | [rest](design/rest.md) | How idle shards move their stamps on without entries |
 | [late-answers](design/late-answers.md) | That library's leaders on a starved host. *Replaced* |

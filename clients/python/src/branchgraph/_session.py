@@ -31,6 +31,7 @@ _LATE_AFTER = 0.15
 _SECOND_LINE_AFTER = 0.25
 _REPLY_SHARE = 0.4  # Of the timeout, for a reply of unknown size to arrive.
 _LARGE_BYTES = 64 << 10
+_MOVED_MAX = 128  # More show a backlog, and resolving them would take longer than most stalls.
 _DEAD_AFTER = 30.0
 _WAIT_SLICE = 0.1
 # Over a batch of more than 96 MiB a node would end the stream, with all its transactions.
@@ -225,7 +226,8 @@ class Session:
         )
 
     def _could_leave(self) -> bool:
-        small = all(each.size <= _LARGE_BYTES for each in list(self._waiters.values()))
+        waiters = list(self._waiters.values())
+        small = len(waiters) <= _MOVED_MAX and all(each.size <= _LARGE_BYTES for each in waiters)
         return small and self._stream.is_still()
 
     def keep_open(self, transaction: int, holder: object) -> None:

@@ -571,6 +571,7 @@ final class Session implements Connection.Listener {
     @Override
     public boolean couldLeave() {
       return calmTicks >= QUEUE_GONE_TICKS
+          && calls.get() <= StallWatch.CALLS_MAX
           && awaited.values().stream().anyMatch(call -> call.leavesIfStalled)
           && awaited.values().stream().allMatch(call -> call.bytes <= LARGE_BYTES)
           && !connection.isWithinMessage()

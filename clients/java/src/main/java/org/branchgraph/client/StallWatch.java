@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * It runs on the session's loop, and only while the session has calls.
  */
 final class StallWatch {
+  /** More show a backlog, and resolving them all would take longer than most stalls. */
+  static final int CALLS_MAX = 512;
+
   private static final long STEP = MILLISECONDS.toNanos(8);
   private static final long SILENCE_MIN = MILLISECONDS.toNanos(16);
 
