@@ -61,4 +61,4 @@ A quiet shard's successor has those 200 ms to wait. An election after 70 ms woul
 
 ## Warm successors
 
-FIGURES
+One weak transaction in 256 goes to each of two followers.
