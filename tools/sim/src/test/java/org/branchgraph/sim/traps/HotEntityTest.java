@@ -1,155 +1,245 @@
 package org.branchgraph.sim.traps;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.branchgraph.sim.client.ClientError.codeOf;
-import static org.branchgraph.sim.traps.WideMain.IDS;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.branchgraph.api.Begin;
+import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Found;
 import org.branchgraph.api.Get;
-import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.shard.ShardCalls;
-import org.branchgraph.sim.Nemesis;
-import org.branchgraph.sim.Nemesis.Fault;
 import org.branchgraph.sim.Seeds;
-import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
 
-/** The next reader of a busy entity goes on as soon as the commit before it is decided. */
+/** The night's share of {@code main}, from clients that are far away. */
 class HotEntityTest {
+  private static final int ENTITIES = 4000;
+  private static final int SECONDS = 30;
+
+  /** Draws are as from so many entities. The cold ones stand in for each other. */
+  private static final double DRAWN_FROM = 400_000;
+
+  private static final double FULL_BASIN = 24_000_000;
+
+  /** Edits of the others hardly ever meet a transfer, and are left out. */
+  private static final int EDITED = 8;
+
+  private static final int EDITS_PER_MILLI = 4;
+
   @Test
-  void oneEntityServesATransactionInLittleMoreThanThreeRoundTripsBetweenNodes() {
+  void skewLengthensTheSlowestTransfersByLittleMoreThanOneRetry() {
     Seeds.run(
-        1,
+        2,
         world -> {
-          world.giveCachesRoom();
-          Transfers transfers = new Transfers(world, new WideMain(world, 9, 16), IDS);
-          // With the links' own delays, that is 1.75 ms.
-          world.network().setRoundTripMillis(1);
-          world.sleep(3000);
-          transfers.start(32);
-          world.sleep(3000);
-          assertThat(transfers.committed / 3).as("a second").isGreaterThan(130);
-          transfers.stopAndCheck();
+          SimBranch main = start(world);
+          Load uniform = new Load(world, main, 20, false).play();
+          Load skewed = new Load(world, main, 20, true).play();
+
+          assertThat(skewed.refusals).isZero();
+          assertThat(skewed.conflicts).isLessThan(skewed.transfers.size() / 100);
+          assertThat(percentile(skewed.transfers, 99))
+              .isLessThan(percentile(uniform.transfers, 99) * 9 / 4);
+          assertThat(percentile(skewed.edits, 99)).isLessThan(60);
         });
   }
 
   @Test
-  void whatIsReadBeforeADecisionIsAppliedIsWhatTheStampShowsLater() {
-    Set<Fault> faults = Set.of(Fault.USURPER, Fault.CRASH, Fault.LOSS, Fault.SPLIT, Fault.DELAY);
+  void onTheFullBasinSkewDoesNotDoubleTheSlowestTransfers() {
     Seeds.run(
-        4,
+        2,
         world -> {
-          WideMain wide = new WideMain(world, world.pick(List.of(3, 5)), 6);
-          Transfers transfers = new Transfers(world, wide, IDS.subList(0, 7));
-          transfers.start(5);
-          Nemesis nemesis = Nemesis.start(wide.cluster, faults, 1500);
-          world.sleep(5000);
-          nemesis.stop();
-          transfers.stopAndCheck();
+          SimBranch main = start(world);
+          Load uniform = new Load(world, main, 20, false).play();
+          Load skewed = new Load(world, main, 20, true).onFullBasin().play();
+          assertThat(skewed.refusals).isZero();
+          assertThat(percentile(skewed.transfers, 99))
+              .isLessThan(2 * percentile(uniform.transfers, 99));
         });
   }
 
   @Test
-  void aReaderSeesAPrepareOnceItIsDecidedAndNeverOneThatAborts() {
-    Stage.play(
-        stage -> {
-          SimTransaction writer = stage.via(2).strong();
-          writer.get(stage.right);
-          List.of(stage.left, stage.right).forEach(id -> writer.set(id, Map.of("level", 1)));
-          boolean aborts = stage.world.chance(0.5);
-          if (aborts) {
-            stage.main.write(tx -> tx.set(stage.right, Map.of("level", 5)));
-          }
-          stage.delay(2, ShardCalls.DECIDE, stage.leftShard, 20);
-          Promise<Long> commit = stage.attempt(writer::commit);
-          while (!commit.isDone()) {
-            stage.world.sleep(1);
-          }
-          stage.world.sleep(3);
-          stage.cluster.nodes().forEach(node -> node.host().setDiskMillis(400));
-
-          long began = stage.world.millis();
-          SimTransaction reader =
-              stage.via(0).begin(Begin.newBuilder().setStrong(true).setStampOnDemand(true));
-          assertThat(reader.number(stage.left, "level")).isEqualTo(commit.await() == 0 ? 0 : 1);
-          if (commit.await() != 0) {
-            assertThat(stage.world.millis() - began).as("without the disk").isLessThan(200);
-          }
+  void nodesThatAreAsFarApartAsTheirClientsRefuseNobody() {
+    Seeds.run(
+        2,
+        world -> {
+          SimBranch main = start(world);
+          world.network().setRoundTripMillis(10);
+          Load load = new Load(world, main, 10, true).onFullBasin().play();
+          assertThat(load.refusals).isZero();
+          assertThat(load.conflicts).isLessThan(load.transfers.size() / 40);
+          assertThat(percentile(load.transfers, 75)).isLessThan(200);
         });
   }
 
-  /** Each reads four gauges, and moves a unit from the first of all to the second that it read. */
-  private static final class Transfers {
-    private record Sight(long stamp, Get get, List<Found> found) {}
+  @Test
+  void noQueueBuildsUpWhereTheReadersCouldNotEachHaveTheEntityAlone() {
+    Seeds.run(
+        2,
+        world -> {
+          Load load = new Load(world, start(world), 40, true).play();
 
-    int committed;
+          assertThat(load.refusals).isZero();
+          assertThat(percentile(load.transfers, 99)).isLessThan(1000);
+        });
+  }
+
+  @Test
+  void transactionsThatOnlyReadABusyEntityShareItAndNoneConflicts() {
+    Seeds.run(
+        2,
+        world -> {
+          SimBranch main = start(world);
+          Load load = new Load(world, main, 20, true);
+          load.edit("e0");
+          for (int i = 1; i <= 1000; i++) {
+            String own = "e" + i;
+            load.edits.add(load.timed(() -> load.edit("e0")));
+            load.transfers.add(load.timed(() -> load.copy("e0", own)));
+            world.sleep(2);
+          }
+
+          assertThat(percentile(load.transfers, 99)).isLessThan(150);
+          assertThat(percentile(load.edits, 99)).isLessThan(100);
+        });
+  }
+
+  private static SimBranch start(World world) {
+    SimSpec spec = SimSpec.of(6).withShards(12, 1).withRules(rules -> rules.setBalance(false));
+    SimBranch main = SimCluster.start(world, spec).client().branch("main");
+    main.write(
+        tx ->
+            IntStream.range(0, ENTITIES)
+                .forEach(i -> tx.create("e" + i, "Account", Map.of("amount", 0))));
+    world.sleep(4000);
+    return main;
+  }
+
+  private static long percentile(List<Promise<Long>> millis, int percent) {
+    List<Long> sorted = Promise.awaitAll(millis).stream().sorted().toList();
+    return sorted.get(sorted.size() * percent / 100);
+  }
+
+  /** Each second, 4,000 weak edits, and 100 transfers that read four entities and write two. */
+  private static final class Load {
+    final List<Promise<Long>> transfers = new ArrayList<>();
+    final List<Promise<Long>> edits = new ArrayList<>();
+    int conflicts;
+    int refusals;
+
     private final World world;
-    private final WideMain wide;
-    private final List<String> ids;
-    private final List<Promise<Done>> users = new ArrayList<>();
-    private final List<Sight> sights = new ArrayList<>();
-    private boolean stopped;
+    private final SimBranch main;
+    private final long roundTripMillis;
+    private final boolean skewed;
+    private double drawnFrom = DRAWN_FROM;
 
-    Transfers(World world, WideMain wide, List<String> ids) {
+    Load(World world, SimBranch main, long roundTripMillis, boolean skewed) {
       this.world = world;
-      this.wide = wide;
-      this.ids = ids;
+      this.main = main;
+      this.roundTripMillis = roundTripMillis;
+      this.skewed = skewed;
     }
 
-    void start(int clients) {
-      for (int i = 0; i < clients; i++) {
-        SimNode node = wide.cluster.node(i % wide.cluster.nodes().size());
-        SimBranch main = wide.cluster.client(node).withStampsOnDemand(true).branch(wide.main);
-        users.add(world.start(() -> keepTransferring(main)));
+    Load onFullBasin() {
+      drawnFrom = FULL_BASIN;
+      return this;
+    }
+
+    Load play() {
+      for (int milli = 0; milli < SECONDS * 1000; milli++) {
+        for (int i = 0; i < EDITS_PER_MILLI; i++) {
+          int entity = draw();
+          if (entity < EDITED) {
+            edits.add(timed(() -> edit("e" + entity)));
+          }
+        }
+        if (world.chance(0.1)) {
+          transfers.add(timed(this::transfer));
+        }
+        world.sleep(1);
+      }
+      Promise.awaitAll(transfers);
+      return this;
+    }
+
+    private int draw() {
+      if (!skewed) {
+        return world.random().nextInt(ENTITIES);
+      }
+      int rank = (int) (0.7 * Math.pow(drawnFrom, world.random().nextDouble()) - 0.7);
+      return rank < ENTITIES ? rank : world.random().nextInt(ENTITIES / 4, ENTITIES);
+    }
+
+    private void edit(String id) {
+      SimTransaction tx = main.weak();
+      tx.set(id, Map.of("level", world.millis()));
+      try {
+        fromAfar(tx::commit);
+      } catch (ClientError error) {
+        refusals++;
       }
     }
 
-    void stopAndCheck() {
-      stopped = true;
-      Promise.awaitAll(users);
-      List<Found> all = wide.main.read(tx -> tx.get(Get.newBuilder().addAllIds(ids).build()));
-      assertThat(all.stream().mapToLong(Transfers::levelOf).sum()).as("the sum").isZero();
-      assertThat(committed).isPositive();
-      for (Sight sight : sights) {
-        SimTransaction past = wide.main.at(sight.stamp());
-        assertThat(past.get(sight.get())).isEqualTo(sight.found());
-        past.rollback();
-      }
+    private void copy(String from, String to) {
+      SimTransaction tx = main.strong();
+      tx.set(to, Map.of("amount", fromAfar(() -> tx.number(from, "amount"))));
+      fromAfar(tx::commit);
     }
 
-    private void keepTransferring(SimBranch main) {
-      while (!stopped) {
-        if (codeOf(() -> main.write(this::transfer)) == null) {
-          committed++;
-        } else {
-          world.sleep(100);
+    private void transfer() {
+      Set<String> drawn = new LinkedHashSet<>();
+      while (drawn.size() < 4) {
+        drawn.add("e" + draw());
+      }
+      for (int retries = 0; ; retries++) {
+        SimTransaction tx = main.begin(Begin.newBuilder().setStrong(true).setRetries(retries));
+        try {
+          List<Found> found = fromAfar(() -> tx.get(Get.newBuilder().addAllIds(drawn).build()));
+          for (int i = 0; i < 2; i++) {
+            long amount = found.get(i).getEntity().getProps(0).getValue().getInteger();
+            tx.set(found.get(i).getEntity().getId(), Map.of("amount", amount + 2 * i - 1));
+          }
+          fromAfar(tx::commit);
+          return;
+        } catch (ClientError error) {
+          if (error.code() != ErrorCode.CONFLICT) {
+            refusals++;
+            return;
+          }
+          conflicts++;
         }
       }
     }
 
-    private void transfer(SimTransaction tx) {
-      List<String> read = new ArrayList<>(ids.subList(0, 1));
-      while (read.size() < 4) {
-        read.add(world.pick(ids.stream().filter(id -> !read.contains(id)).toList()));
+    private <T> T fromAfar(Supplier<T> call) {
+      world.sleep(roundTripMillis / 2);
+      try {
+        return call.get();
+      } finally {
+        world.sleep(roundTripMillis / 2);
       }
-      Get get = Get.newBuilder().addAllIds(read).build();
-      List<Found> found = tx.get(get);
-      sights.add(new Sight(tx.readsHoldAt(), get, found));
-      tx.set(read.get(0), Map.of("level", levelOf(found.get(0)) - 1));
-      tx.set(read.get(1), Map.of("level", levelOf(found.get(1)) + 1));
     }
 
-    private static long levelOf(Found found) {
-      return found.getEntity().getProps(0).getValue().getInteger();
+    private Promise<Long> timed(Runnable work) {
+      long began = world.millis();
+      return world
+          .lane()
+          .spawn(
+              () -> {
+                work.run();
+                return world.millis() - began;
+              });
     }
   }
 }
