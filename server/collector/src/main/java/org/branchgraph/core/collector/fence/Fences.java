@@ -55,9 +55,10 @@ public final class Fences {
    * What a poll found.
    *
    * @param answered those that are best given work come first
+   * @param servingMany those of them whose pauses many clients would feel
    * @param unheardSince nodes that did not answer have no transaction below this stamp
    */
-  public record Poll(FenceReport report, List<String> answered, long unheardSince) {
+  public record Poll(FenceReport report, List<String> answered, Set<String> servingMany, long unheardSince) {
     public long oldestSnapshot() {
       return Math.min(unheardSince, report.getOldestSnapshot());
     }
@@ -105,6 +106,7 @@ public final class Fences {
     return new Poll(
         combine(List.copyOf(reports.values())),
         quietFirst(reports),
+        Maps.filterValues(reports, FenceReport::getServesMany).keySet(),
         heardAll ? Long.MAX_VALUE : answers.oldestPossible());
   }
 

@@ -1,5 +1,6 @@
 package org.branchgraph.core.collector.fence;
 
+import org.branchgraph.core.runtime.Pace;
 import java.util.List;
 import org.branchgraph.core.collector.scan.CommitRate;
 import org.branchgraph.core.net.Method;
@@ -37,7 +38,9 @@ public final class Gatekeeper {
   private FenceReport fence(FenceRequest request) {
     List<Promise<FenceReport>> reports =
         gates.stream().map(gate -> lane.on(gate.lane(), () -> report(gate, request))).toList();
-    return Fences.combine(Promise.awaitAll(reports)).toBuilder()
+    List<FenceReport> ofLanes = Promise.awaitAll(reports);
+    return Fences.combine(ofLanes).toBuilder()
+        .setServesMany(ofLanes.stream().anyMatch(FenceReport::getServesMany))
         .setCommitsPerSecond(commits.lately())
         .build();
   }
@@ -46,6 +49,7 @@ public final class Gatekeeper {
     FenceReport.Builder report =
         FenceReport.newBuilder()
             .putAllWriters(gate.transactions().fence(request.getStamp(), request.getSweepingMap()))
+            .setServesMany(gate.lane().pace().ofClients() == Pace.Urgency.PATIENT)
             .setOldestSnapshot(gate.transactions().oldestSnapshot());
     for (Replica replica : gate.replicas().all()) {
       report.putDecided(replica.id(), replica.status(0).getSafe());

@@ -35,12 +35,16 @@ final class Crew {
 
   /** Each of them paces its own part. */
   static Crew of(BranchAccess branch, Fences fences) {
-    List<String> answering = fences.poll().answered();
+    Fences.Poll poll = fences.poll();
     Set<String> holders =
         branch.shards().stream()
             .flatMap(shard -> shard.getMembersList().stream().map(Member::getNode))
             .collect(Collectors.toSet());
-    return new Crew(branch, answering.stream().filter(holders::contains).limit(NODES_MAX).toList());
+    List<String> all = poll.answered().stream().filter(holders::contains).toList();
+    // What a sweep holds outlives the JVM's young collections, and makes their pauses long.
+    List<String> spare = all.stream().filter(node -> !poll.servingMany().contains(node)).toList();
+    List<String> chosen = 2 * spare.size() >= all.size() ? spare : all;
+    return new Crew(branch, chosen.stream().limit(NODES_MAX).toList());
   }
 
   /** This node does all the work. */
