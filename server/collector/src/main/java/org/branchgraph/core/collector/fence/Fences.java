@@ -58,7 +58,8 @@ public final class Fences {
    * @param servingMany those of them whose pauses many clients would feel
    * @param unheardSince nodes that did not answer have no transaction below this stamp
    */
-  public record Poll(FenceReport report, List<String> answered, Set<String> servingMany, long unheardSince) {
+  public record Poll(
+      FenceReport report, List<String> answered, Set<String> servingMany, long unheardSince) {
     public long oldestSnapshot() {
       return Math.min(unheardSince, report.getOldestSnapshot());
     }

@@ -1,11 +1,11 @@
 package org.branchgraph.core.collector.fence;
 
-import org.branchgraph.core.runtime.Pace;
 import java.util.List;
 import org.branchgraph.core.collector.scan.CommitRate;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Pace;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Replicas;
