@@ -6,7 +6,7 @@ Release 0.5.0 ran the whole test on 1,000 nodes, whose machines lost a third of 
 
 | What the logs showed | Cause | Change |
 | --- | --- | --- |
-| The trace took 7.6 s on the quiet cluster, 17 to 19 s in the night, and 118 s in its cold start | Each worker waited for all 47 others to take in its batch, and each of those for its own turn. So every hop cost the slowest worker's delay | A worker acknowledges at once, and takes in all that has arrived in one turn. Each peer has its own queue (`Outbox`). There are 24 workers, on quiet machines. A replacement skips the shortcuts, which nobody would take |
+| The trace took 7.6 s on the quiet cluster, 17 to 19 s in the night, and 118 s in its cold start | Each worker waited for all 47 others to take in its batch, and each of those for its own turn. So every hop cost the slowest worker's delay | A worker acknowledges at once, and takes in all that has arrived in one turn. Each peer has its own queue (`SightingsOutbox`). There are 24 workers, on quiet machines. A replacement skips the shortcuts, which nobody would take |
 | Two passes ended with "another node has taken over", one of them 43 s after its successor began | The job went with the leader of the first shard, which changed every few minutes. Each change also lost the last mark's all-clear | The coordinator is a row in the catalog, which a later leader replaces only if it fails (`Appointment`) |
 | A pass deferred all 400,000 entities after a fence of 10 s | Probably this: a fence needed one poll that all 1,000 nodes answered within a second, and asked them all again every 50 ms | Each node counts with its best answer, and only those that fell short are asked again |
 | Listing took 3.5 s with no suspects, and 14 to 28 s with 400,000 | The workers were asked in turn, and the 4,096 shards 64 at a time | Eight workers and 512 shards at a time |

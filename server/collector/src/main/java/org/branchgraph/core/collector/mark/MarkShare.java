@@ -56,7 +56,7 @@ final class MarkShare {
   private final Rpc rpc;
   private final Router router;
   private final Lane lane;
-  private final Lateness lateness;
+  private final MarkAge age;
   private final int index;
   private final int firstRevision;
   private final boolean shared;
@@ -67,7 +67,7 @@ final class MarkShare {
   private final Promise<Parts> parts;
   private final Gate turns = Gate.oneAtATime();
   private final List<Sightings> inbox = new ArrayList<>();
-  private final Outbox outbox;
+  private final SightingsOutbox outbox;
   private int inboxCount;
 
   /** Something has arrived or been delivered. */
@@ -87,10 +87,10 @@ final class MarkShare {
     this.plan = plan;
     this.bytesMax = bytesMax;
     memory = heap.open();
-    outbox = new Outbox(lane, (worker, batch) -> send(MarkCalls.REACH, worker, batch), this::wake);
+    outbox = new SightingsOutbox(lane, (worker, batch) -> send(MarkCalls.REACH, worker, batch), this::wake);
     index = plan.getWorkersList().indexOf(rpc.self());
     firstRevision = plan.getRevision();
-    lateness = firstRevision == 0 ? Lateness.fromNow(lane) : Lateness.utmost(lane);
+    age = firstRevision == 0 ? MarkAge.fromNow(lane) : MarkAge.utmost(lane);
     int workers = plan.getWorkersCount();
     shared = workers > 1;
     parts =
@@ -209,7 +209,7 @@ final class MarkShare {
           requireRunning();
           Parts mine = parts.await();
           return slow
-              ? rpc.pacer().run(lane, lateness.coresMin(), () -> work.apply(mine))
+              ? rpc.pacer().run(lane, age.coresMin(), () -> work.apply(mine))
               : work.apply(mine);
         });
   }
@@ -269,7 +269,7 @@ final class MarkShare {
         lane,
         all,
         THREADS,
-        part -> rpc.pacer().run(lane, lateness.coresMin(), () -> homes.index(part)));
+        part -> rpc.pacer().run(lane, age.coresMin(), () -> homes.index(part)));
   }
 
   private void findShortcuts() {

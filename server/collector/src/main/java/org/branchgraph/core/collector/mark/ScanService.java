@@ -36,7 +36,7 @@ public final class ScanService {
   private final Map<Integer, ScanCache> caches = new HashMap<>();
   private @Nullable Promise<Lineage> lineage;
   private long lineageFor;
-  private Lateness lateness;
+  private MarkAge age;
   private int scans;
   private Deadline idle;
 
@@ -47,7 +47,7 @@ public final class ScanService {
     this.store = store;
     this.memory = memory;
     idle = rpc.lane().deadline(0);
-    lateness = Lateness.fromNow(rpc.lane());
+    age = MarkAge.fromNow(rpc.lane());
   }
 
   public void start() {
@@ -83,7 +83,7 @@ public final class ScanService {
         rpc.pacer()
             .run(
                 rpc.lane(),
-                lateness.coresMin(),
+                age.coresMin(),
                 () -> {
                   try (scan) {
                     return scan.page();
@@ -101,7 +101,7 @@ public final class ScanService {
     if (lineage == null || plan.getId() != lineageFor) {
       lineage = rpc.lane().offload(() -> Lineage.of(catalogView, plan));
       lineageFor = plan.getId();
-      lateness = Lateness.fromNow(rpc.lane());
+      age = MarkAge.fromNow(rpc.lane());
     }
     return lineage.await();
   }

@@ -48,6 +48,9 @@ public final class Burials {
   /** Mostly the reads': each looks at the ranges that its store has cleared in the last moments. */
   private static final long NANOS_PER_LAYER = 600_000;
 
+  /** That cost comes after the call and on other nodes, where this one's pacer cannot see it. */
+  private static final long PAUSE_MILLIS = 80;
+
   private static final long CALL_MILLIS = 10_000;
 
   private final Catalog catalog;
@@ -147,6 +150,9 @@ public final class Burials {
             .rpc()
             .pacer()
             .spend(router.lane(), NANOS_PER_LAYER * few.size(), () -> tellShards(few, life));
+        if (few.size() == AT_ONCE && router.rpc().pacer().hasClients()) {
+          router.lane().sleep(PAUSE_MILLIS);
+        }
       }
       catalog.change(
           router.lane().deadline(CALL_MILLIS),

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Carries one worker's sightings to the others. Each has one batch on the way, and the next one
  * grows meanwhile, so a slow worker holds up only the paths that lead through it.
  */
-final class Outbox {
+final class SightingsOutbox {
   /** About 6 MB. */
   private static final int WAITING_MAX = 500_000;
 
@@ -29,7 +29,7 @@ final class Outbox {
    * @param deliver waits until that worker has the batch
    * @param delivered runs after each delivery, also one that failed
    */
-  Outbox(Lane lane, BiConsumer<Integer, Sightings.Builder> deliver, Runnable delivered) {
+  SightingsOutbox(Lane lane, BiConsumer<Integer, Sightings.Builder> deliver, Runnable delivered) {
     this.lane = lane;
     this.deliver = deliver;
     this.delivered = delivered;
