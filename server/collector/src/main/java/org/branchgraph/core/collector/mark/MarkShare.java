@@ -87,7 +87,9 @@ final class MarkShare {
     this.plan = plan;
     this.bytesMax = bytesMax;
     memory = heap.open();
-    outbox = new SightingsOutbox(lane, (worker, batch) -> send(MarkCalls.REACH, worker, batch), this::wake);
+    outbox =
+        new SightingsOutbox(
+            lane, (worker, batch) -> send(MarkCalls.REACH, worker, batch), this::wake);
     index = plan.getWorkersList().indexOf(rpc.self());
     firstRevision = plan.getRevision();
     age = firstRevision == 0 ? MarkAge.fromNow(lane) : MarkAge.utmost(lane);
@@ -266,10 +268,7 @@ final class MarkShare {
   private List<IntList> index(Homes homes) {
     List<Integer> all = IntStream.range(0, Homes.PARTS).boxed().toList();
     return Parallel.map(
-        lane,
-        all,
-        THREADS,
-        part -> rpc.pacer().run(lane, age.coresMin(), () -> homes.index(part)));
+        lane, all, THREADS, part -> rpc.pacer().run(lane, age.coresMin(), () -> homes.index(part)));
   }
 
   private void findShortcuts() {
