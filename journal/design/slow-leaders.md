@@ -15,7 +15,7 @@ Every 100 ms, a lane that leads work looks at three figures. After five more bad
 | --- | --- |
 | The lag of the lane's tasks | Not built. The start queue holds it under 30 ms by design, and it had never shown the waits |
 | The latency of entries | Not built. It has the followers' troubles in it, and misses lost packets: a stream of entries repairs a loss at once, while a client's single request waits 200 ms |
-| Time in which the lane had work and did not run | Chosen, above 30%. It covers stolen time, a run queue, a stopped process and a read that blocks. Oversleeping counts, since a pause mostly strikes a lane that rests |
+| Time in which the lane had work and did not run | Chosen, above 30%, or 20% for a lane that runs for less than that. It covers stolen time, a run queue, a stopped process and a read that blocks. Oversleeping counts, since a pause mostly strikes a lane that rests |
 | The median of the log's last three syncs, or the age of the present one | Chosen, above 25 ms |
 | The share of the process's own TCP segments that are sent again | Chosen, above 2%. Its sockets are read only while the machine's counter shows loss. The worst three are left out, or the follower of a lossy leader would blame itself |
 
@@ -41,7 +41,9 @@ The controller adopts the successor, and its own rule for a slowed lane is gone.
 | `slow-disk` | 71, 39, 87 | 74, 34, 111 | 34, 19, 64 | 0.6 s |
 | `packet-loss` | 231, 276, 510 | 44, 28, 78 | 41, 18, 49 | 1.4 s |
 
-The strong p99 with a slow disk misses the limit; one of the three calm periods between the faults had 63 too. The handover itself is not free: over the whole period of `limp` the p99s were 354, 178 and 477, since the successor is cold.
+A second seed on a later build gave 29, 17, 42 for `slow-disk`, and **127, 84, 240 for `limp`**. That lane was light and only just over 30%, so it handed over after 1.7 s, and the limits held from the seventh second. The lower bound for light lanes came from that.
+
+In the table, the strong p99 with a slow disk misses the limit; one of the three calm periods between the faults had 63 too. The handover itself is not free: over the whole period of `limp` the p99s were 354, 178 and 477, since the successor is cold.
 The benchmark's slow disk delays only syncs. A disk that is slow to read has not been tried.
 
 ## Quiet machines
@@ -50,6 +52,7 @@ A machine's *noise* is the share of the time that it wanted and did not get, ove
 The wait in the run queue is left out: it comes from the cluster's own load, so it would follow a leader wherever that went.
 
 The catalog has a row for each host, rewritten when it is 6 points off. New forks take the lane with the least noise, plus half of its better follower's, plus 20 for each full lane that its host has. So a quiet machine gets two lanes before a noisy one gets any. A group's leader moves to a member that is much quieter.
+A host that had just joined had no row, and was given every leadership of its copyset; a successor's own report must now agree with its row.
 Shards are not copied for noise, so a copyset of three bad machines stays bad. The figures of 15, 20 and 30 points are reasoned from the distribution above, and only the simulation has run them.
 
 A node now counts as late only beyond three times the lateness of the 90th percentile, in a cluster of over 30 nodes.
@@ -64,6 +67,9 @@ So a lane with twice the usual requests sheds its lesser forks once it is 65% bu
 Nothing in the queues was changed. Offered 27,000 commits a second for 20 s, the nine nodes committed 24,200, which is 2.7 times the 9,000 at which their p99s are already 51, 32 and 77. One lane handed over, as the overload ended.
 Ten seconds later a second's p99s were 25, 19 and 36, but single seconds were over 50 until the 16th, as some had been before.
 
+In the simulation, `warmNodesAreOfferedThriceWhatTheyCanCommit` now fails only because its "capacity" of 920 commits a second is none: 1,700 to 2,300 commit. At three times a true capacity of 2,150, only 460 commit, and the cluster has not recovered 15 s later.
+That run had 110 packets a commit. Probably the simulated client is to blame, which keeps nothing back and fills the network cards by itself. The test stays marked.
+
 **A restart of all nodes under the full load misses by far.** Some branch stood still for 30 s, and the limits were not regained within 45. The logs give these times from the kill:
 
 | Seconds | |
@@ -74,4 +80,5 @@ Ten seconds later a second's p99s were 25, 19 and 36, but single seconds were ov
 | 29 | Seven shards go back to their preferred leader, which is cold again. The controller now adopts a stand-in that leads busy forks |
 | To 45 | A pass marks and the image is built. The compilers had 40% of the nodes' processor time over the period |
 
-That was before images were built ahead and background work was paced, and it has not been repeated. Ten seconds need a JVM that starts warm.
+That was before images were built ahead and background work was paced. With those and the short takeover, nodes served after 8 to 10 s and shards had leaders after 15 s. The full rate committed after 26 s, and a second's p99s were 26, 15 and 40 after 36 s.
+Some shards of forks still went back to their preferred leaders in second 20, since their stand-ins had yet to commit enough to be adopted. Ten seconds need a JVM that starts warm.

@@ -25,7 +25,7 @@ The first half alone was worse than the bug. A card that is full keeps the lane 
 
 A machine whose card is full while none of its lanes is 80% busy is still taken for faulty, and hands everything over.
 
-The large test is still marked, and now plays two seeds. Shards no longer go round, but it demands that all be over in 15 s, and the last splits come after 15 to 25 s.
+The large test is still marked, and now plays three seeds. Shards no longer go round, but it demands that all be over in 15 s, and the last splits come after 15 to 25 s.
 Its cluster has also become tighter: with 24 forks to a lane, a beat of 4 ms and warm followers, a commit takes 11 to 12 packets for 8.6, and the 12 cards are 60 to 65% full on average.
 A new leader makes connections and refills its cache. That fills its card for a second or two, and the edit p99 of those three seconds is 100 to 700 ms.
 
@@ -37,6 +37,8 @@ A new leader makes connections and refills its cache. That fills its card for a 
 | The parts go to followers unless a quarter of the machines lead nothing | 29 to 49; 350 to 720; 200 to 550 | Kept: with 24 to a lane, the old rule made nearly every split wait for a copy |
 | A fork with five times `split_load` is divided before it sheds a few neighbours | 24 to 26; 39 to 200; 200 to 550 | Kept: it saves one or two rounds |
 | The fourth row with 48 forks to a lane | 70 to 700; 26 to 31; 110 to 220 | So the packing is not the cause |
+
+With the rule for congestion as well, the test's own settled p99 was 49, 69 and 445 ms on three seeds.
 
 The seeds differ more than the rows do, so these figures choose little. **Wrong guess: a lane's busy share measures its room.** In this simulation a lane is 75% busy with 550 requests a second and 100% with 1,430, since its batches grow.
 

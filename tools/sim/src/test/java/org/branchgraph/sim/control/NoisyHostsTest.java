@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 /** Machines from which much time is stolen lead only where no better one can. */
 class NoisyHostsTest {
   private static final int MACHINES = 6;
+  private static final int SHARDS_PER_NODE = 2;
 
   @Test
   void newForksAndTheShardsOfMainAreLedByQuietMachines() {
@@ -65,6 +66,28 @@ class NoisyHostsTest {
           world.sleep(60_000);
 
           assertThat(cluster.node(0).gateway().router().map().shards()).containsAll(before);
+        });
+  }
+
+  @Test
+  void aMachineThatJoinsIsNotTakenForQuietBeforeItHasBeenMeasured() {
+    Seeds.run(
+        2,
+        world -> {
+          List<Machine> machines = new ArrayList<>();
+          SimCluster cluster = start(world, machines, () -> 0.4);
+          world.sleep(30_000);
+          Machine added = new Machine(world, "added", 2, 4);
+          added.countStolenTime();
+          added.setProcessorShare(0.4);
+          SimNode node = cluster.addNodeOn(added);
+
+          for (int second = 0; second < 20; second++) {
+            world.sleep(1000);
+            assertThat(cluster.node(0).gateway().router().map().shards())
+                .filteredOn(shard -> shard.getMembers(0).getNode().equals(node.address()))
+                .hasSizeLessThanOrEqualTo(SHARDS_PER_NODE);
+          }
         });
   }
 

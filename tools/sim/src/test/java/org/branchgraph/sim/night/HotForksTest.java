@@ -38,7 +38,7 @@ class HotForksTest {
     Night.play(
         "hot forks",
         new Night.Shape(60, 5, 2),
-        2,
+        3,
         night -> {
           night.scenarios.offer(0.8 * night.commitsPerSecond);
           night.scenarios.heat(0, 700);

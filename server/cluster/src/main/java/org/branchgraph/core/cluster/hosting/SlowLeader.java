@@ -86,7 +86,8 @@ public final class SlowLeader {
   private static final int DOUBLINGS_MAX = 4;
 
   private enum Trouble {
-    PROCESSOR(it -> it.getStalled() > STALLED_MAX),
+    // A light lane is less often caught at work, so it suffices that it waits more than it runs.
+    PROCESSOR(it -> it.getStalled() > Math.clamp(it.getBusy() - it.getStalled(), STALLED_USUAL_MAX, STALLED_MAX)),
     DISK(it -> it.getSyncMillis() > SYNC_MILLIS_MAX),
     NETWORK(it -> it.getResentShare() > RESENT_MAX);
 
@@ -187,7 +188,7 @@ public final class SlowLeader {
   /** Without work it would not notice that it is still slow, and would be given some again. */
   private void testAgain() {
     Condition own = measure();
-    if (Trouble.PROCESSOR.shows.test(own) || Trouble.DISK.shows.test(own)) {
+    if (own.getStalled() > STALLED_MAX || Trouble.DISK.shows.test(own)) {
       fitness.stayAside();
     }
     retest = fitness.standsAside() ? lane.deadline(RETEST_MILLIS) : null;

@@ -46,6 +46,13 @@ final class NoisyHosts {
     return other.noise - one.noise >= GAIN_MIN && other.noise >= TIMES_QUIETER * one.noise;
   }
 
+  /** A host that has just joined has no row yet, and one that has just turned noisy an old one. */
+  private static boolean isConfirmed(Census census, Seat seat) {
+    return census.report(seat.node.getAddress()) instanceof NodeReport report
+        && report.hasNoise()
+        && 100 * report.getNoise() < seat.noise + CHANGE_MIN;
+  }
+
   void record(Census census, Plan plan) {
     if (!nextRecord.passed()
         || !ClusterVersion.isInForce(ClusterVersion.SINCE_0_6_0, census.view)) {
@@ -92,6 +99,7 @@ final class NoisyHosts {
               .handOver(
                   to ->
                       isMuchQuieter(to, from)
+ && isConfirmed(census, to)
                           && (!catalog || from.noise - to.noise >= CATALOG_GAIN_MIN)
                           && plan.isCalm(to)
                           && to.lanes.busy(group) + from.costOfLeading(group) < SUCCESSOR_BUSY_MAX,
