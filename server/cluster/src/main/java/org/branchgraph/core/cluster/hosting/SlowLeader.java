@@ -87,7 +87,10 @@ public final class SlowLeader {
 
   private enum Trouble {
     // A light lane is less often caught at work, so it suffices that it waits more than it runs.
-    PROCESSOR(it -> it.getStalled() > Math.clamp(it.getBusy() - it.getStalled(), STALLED_USUAL_MAX, STALLED_MAX)),
+    PROCESSOR(
+        it ->
+            it.getStalled()
+                > Math.clamp(it.getBusy() - it.getStalled(), STALLED_USUAL_MAX, STALLED_MAX)),
     DISK(it -> it.getSyncMillis() > SYNC_MILLIS_MAX),
     NETWORK(it -> it.getResentShare() > RESENT_MAX);
 

@@ -99,7 +99,7 @@ final class NoisyHosts {
               .handOver(
                   to ->
                       isMuchQuieter(to, from)
- && isConfirmed(census, to)
+                          && isConfirmed(census, to)
                           && (!catalog || from.noise - to.noise >= CATALOG_GAIN_MIN)
                           && plan.isCalm(to)
                           && to.lanes.busy(group) + from.costOfLeading(group) < SUCCESSOR_BUSY_MAX,
