@@ -161,6 +161,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [timelines](design/timelines.md) | Telling a cluster's histories apart |
 | [sync](design/sync.md) | Chunks as key ranges, and hashes as sums |
 | [carrying](design/carrying.md) | Bulk jobs: the nodes carry the chunks |
+| [sync-through-crashes](design/sync-through-crashes.md) | A queue for each of the partner's nodes, and a compressed log |
 | [own-layer-hashes](design/own-layer-hashes.md) | Syncing a fork without looking up its parent |
 | [backup-repository](design/backup-repository.md) | A repository of backups, and pruning mirrors |
 | [backup-chains](design/backup-chains.md) | Backups that restore to exactly their own state |

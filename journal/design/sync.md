@@ -1,6 +1,6 @@
 # Sync: ranges instead of manifests, stops instead of chains
 
-> Partly replaced. The [nodes carry the chunks](carrying.md), a fork's mirror now hashes [only its own layer](own-layer-hashes.md), and a restore [chooses its runs from the manifests](backup-chains.md).
+> Partly replaced. The [nodes carry the chunks](carrying.md), a fork's mirror now hashes [only its own layer](own-layer-hashes.md), a chunk is [no longer read back](sync-through-crashes.md), and a restore [chooses its runs from the manifests](backup-chains.md).
 
 ## The problem
 
