@@ -11,3 +11,5 @@
 **Cost.** About a quarter of a second before the error. A culprit that is stopped beside others, or on another node than its gateway, is repeated until it is alone or its time is up, and fills a heap each time.
 
 **Test.** `HeapAlarmTest`, and `HeapGuardTest` with a real heap.
+
+**It came back for commits.** Among sixteen commits of 60 MB on a heap of 1 GiB, `SmallHeapTest` once got the final error. Probably the alarm stopped one of them just as the node finished with another's log entry, which no account has. A commit's size is limited and drawn beforehand, so it now always gets `Unavailable`. One that does fill a heap is repeated until its time is up.

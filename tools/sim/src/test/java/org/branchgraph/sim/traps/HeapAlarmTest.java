@@ -8,6 +8,7 @@ import static org.branchgraph.sim.client.ClientError.codeOf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.core.runtime.Done;
@@ -64,7 +65,17 @@ class HeapAlarmTest {
     assertEndings(1, true, INVALID_ARGUMENT);
   }
 
+  @Test
+  void aCommitIsNotBlamedForWhatOthersFreeMeanwhile() {
+    assertEndings(1, true, SimTransaction::commit, UNAVAILABLE);
+  }
+
   private static void assertEndings(int queries, boolean freesHeap, ErrorCode expected) {
+    assertEndings(queries, freesHeap, tx -> tx.query("RETURN 1"), expected);
+  }
+
+  private static void assertEndings(
+      int queries, boolean freesHeap, Consumer<SimTransaction> step, ErrorCode expected) {
     Seeds.run(
         3,
         world -> {
@@ -80,7 +91,7 @@ class HeapAlarmTest {
           heap.raiseAlarm(LARGE_BYTES / 2);
           List<Promise<Done>> running =
               open.stream()
-                  .map(tx -> world.start(() -> endings.add(codeOf(() -> tx.query("RETURN 1")))))
+                  .map(tx -> world.start(() -> endings.add(codeOf(() -> step.accept(tx)))))
                   .toList();
           world.sleep(500);
           if (freesHeap) {

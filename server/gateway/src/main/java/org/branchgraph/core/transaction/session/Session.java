@@ -225,7 +225,8 @@ public final class Session {
                 try {
                   transaction.serve(request, late, deadline, reply);
                 } catch (Failure failure) {
-                  throw transaction.verdictOn(failure, deadline);
+                  // A commit's size is bounded, so it is the crowd that has filled the heap.
+                  throw request.hasCommit() ? failure : transaction.verdictOn(failure, deadline);
                 }
                 return Done.DONE;
               })
