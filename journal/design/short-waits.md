@@ -92,8 +92,9 @@ None was kept.
 
 - **A leader's own sync wakes nobody** (`LogSync`). It nearly always ends before a follower's acknowledgement comes, so the turn that reads the acknowledgement notices it. It wakes the lane only if it is the last thing that a commit lacks, or if another sync is due.
 - **A lane that is filling doubles its beat**, from 70% of its time until it is below 45%. Time that a lane oversleeps counts as work, so a host that withholds its core lengthens the beat too.
-- **So does a lane whose replication takes over 4 ms, if its callers are pipelined.** With 24 forks to a lane, a beat of 4 ms means four times the entries and syncs of 0.5.0. On 1,000 nodes I estimate that at 23 cores of 144, for 2 ms of a median edit of 25.
-  Callers that block keep the short beat, since their pace depends on it. `BatchingTest` counts the entries at a round trip of 5 ms. It has not been timed across machines.
+- **So does a lane whose callers are pipelined.** With 24 forks to a lane, a beat of 4 ms means four times the entries and syncs of 0.5.0. Callers that block keep the short beat, since their pace depends on it.
+  At first pipelined callers kept it too, unless replication took over 4 ms (adfe5c85). But a tenth of the whole test then cost 350 µs a commit on the leaders, against 252, and cost is a limit of that test where the median is not.
+  So the benchmark's pipelined edits no longer aim at 5 ms. The last form has not been timed across machines.
 
 `paced-night.json`'s form ran once on each build, in turn: 9 nodes on 8 cores of a busy machine, 45 forks, 3,078 commits a second, 0.75 new forks a second, no collection, and 13 s after 50 of warm-up.
 The new build also has half the packing and fast takeover.
@@ -106,4 +107,4 @@ The new build also has half the packing and fast takeover.
 So the edit misses its 5 ms by half a millisecond. A blocking read was never held, and is now slower, since the tick is longer.
 
 The price is highest where entries are smallest. `packed.json` at 2,500 commits a second ran once on three nodes, beside 0.5.0, for 120 s. The lanes went from 213 to 321 µs a commit and the syncs from 32 to 62.
-Half the packing and twice the beat make that three times the entries. A long beat for all pipelined callers would take most of it back, and give their median edit its 8 ms again. That is one condition in `Pace.beatMillis`.
+Half the packing and twice the beat make that three times the entries. That was with the short beat for pipelined callers.

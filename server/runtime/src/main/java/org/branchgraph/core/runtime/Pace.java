@@ -12,8 +12,8 @@ import java.util.function.LongSupplier;
  * with each batch, and a lane gathers while most of its requests are patient. So one program in a
  * tight loop gets its answers at once on a quiet lane, and cannot raise the cost of a busy one.
  *
- * <p>The beat is twice as long while the lane is filling up. So it is where replication takes a
- * whole beat anyway and no caller is blocked, since an answer then comes only a little later.
+ * <p>The beat is short only for callers that block, whose pace depends on it, and only while the
+ * lane has time to spare.
  */
 public final class Pace {
   /** A commit waits half of it on average. journal/design/short-waits.md has what it costs. */
@@ -25,16 +25,6 @@ public final class Pace {
   private static final double FILLING = 0.7;
 
   private static final double EASED = 0.45;
-
-  /** The usual times from proposing an entry to applying it, as {@link #FILLING} and its pair. */
-  private static final long SLOW_ROUND_NANOS = BEAT_MILLIS * 1_000_000;
-
-  private static final long QUICK_ROUND_NANOS = SLOW_ROUND_NANOS * 3 / 4;
-
-  /** So that a stall weighs little among the rounds. */
-  private static final long ROUND_NANOS_MAX = 2 * SLOW_ROUND_NANOS;
-
-  private static final int ROUNDS_AVERAGED = 32;
 
   /** For a lane that other lanes wait for: they should have its answer by their own next tick. */
   private static final long SHORT_TICK_NANOS = 1_000_000;
@@ -71,8 +61,6 @@ public final class Pace {
   private long sampledIdleNanos;
   private double busyShare;
   private boolean filling;
-  private long roundNanos;
-  private boolean slowRounds;
 
   /** Since the last sample: the pipelined requests, less several for each blocked one. */
   private int pipelinedSurplus;
@@ -116,13 +104,7 @@ public final class Pace {
 
   /** How far apart its log entries are while it {@linkplain #gathers gathers}. */
   public long beatMillis() {
-    return filling || (slowRounds && pipelined) ? BEAT_MILLIS_MAX : BEAT_MILLIS;
-  }
-
-  /** One of the lane's leaders has applied an entry so long after proposing it. */
-  public void noteRound(long nanos) {
-    roundNanos += (Math.min(nanos, ROUND_NANOS_MAX) - roundNanos) / ROUNDS_AVERAGED;
-    slowRounds = roundNanos > (slowRounds ? QUICK_ROUND_NANOS : SLOW_ROUND_NANOS);
+    return filling || pipelined ? BEAT_MILLIS_MAX : BEAT_MILLIS;
   }
 
   public void notePeer(Urgency urgency) {

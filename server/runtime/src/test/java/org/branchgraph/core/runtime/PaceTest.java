@@ -48,6 +48,7 @@ class PaceTest {
 
   @Test
   void theBeatIsLongOnlyFromWhenALaneFillsUntilItHasClearlyEased() {
+    blocked = true;
     double[] shares = {0.6, 0.9, 0.6, 0.3, 0.6};
     long[] beats = {4, 8, 8, 4, 4};
     for (int i = 0; i < shares.length; i++) {
@@ -60,26 +61,11 @@ class PaceTest {
   }
 
   @Test
-  void slowReplicationLengthensTheBeatUnlessCallersAreBlocked() {
-    serve(10, 0);
-    replicate(1);
-    pace.noteRound(300_000_000);
-    assertThat(pace.beatMillis()).isEqualTo(4);
-    replicate(5);
-    assertThat(pace.beatMillis()).isEqualTo(8);
-    blocked = true;
-    serve(10, 0);
-    assertThat(pace.beatMillis()).isEqualTo(4);
-    blocked = false;
-    serve(10, 0);
-    assertThat(pace.beatMillis()).isEqualTo(8);
-    replicate(2);
-    assertThat(pace.beatMillis()).isEqualTo(4);
-  }
-
-  private void replicate(long millis) {
-    for (int round = 0; round < 100; round++) {
-      pace.noteRound(millis * 1_000_000);
+  void theBeatIsShortOnlyForCallersThatBlock() {
+    for (boolean blocks : new boolean[] {false, true, false}) {
+      blocked = blocks;
+      serve(10, 0);
+      assertThat(pace.beatMillis()).isEqualTo(blocks ? 4 : 8);
     }
   }
 

@@ -36,10 +36,9 @@ class BatchingTest {
   }
 
   @Test
-  void replicasThatAreFarApartGetFewerAndLargerEntries() {
+  void pipelinedCommitsGetTheLongBeat() {
     Stage.playOnce(
         stage -> {
-          stage.world.network().setRoundTripMillis(5);
           SimBranch main = client(stage, true);
           offer(stage, main, 1000);
           long before = entries(stage);

@@ -68,7 +68,7 @@ public final class Proposer {
   /** An entry this large gains nothing by waiting for more. */
   private static final int FULL_ENTRY_BYTES = 256 << 10;
 
-  private record Proposal(Entry entry, Promise<Done> applied, long proposedNanos) {
+  private record Proposal(Entry entry, Promise<Done> applied) {
     boolean withdrawsCeiling() {
       return entry.getCeiling() == entry.getClosed();
     }
@@ -352,7 +352,6 @@ public final class Proposer {
 
   public void oldestApplied() {
     Proposal oldest = inFlight.remove();
-    lane.pace().noteRound(lane.nanos() - oldest.proposedNanos());
     heedsVoters = oldest.entry().getMayRest();
     ceilingWithdrawn =
         ceilingWithdrawn
@@ -364,7 +363,7 @@ public final class Proposer {
 
   public void end() {
     ended = true;
-    inFlight.add(new Proposal(Entry.getDefaultInstance(), openApplied, 0));
+    inFlight.add(new Proposal(Entry.getDefaultInstance(), openApplied));
     for (Proposal lost : inFlight) {
       lost.applied().fail(NO_REPLY.because("shard " + issuer + " lost its leader"));
     }
@@ -533,7 +532,7 @@ public final class Proposer {
             .setAhead(Math.max(0, closed - now))
             .build();
     lastEntryNanos = lane.nanos();
-    inFlight.add(new Proposal(entry, openApplied, lastEntryNanos));
+    inFlight.add(new Proposal(entry, openApplied));
     open = Entry.newBuilder();
     openApplied = new Promise<>();
     openBytes = 0;
