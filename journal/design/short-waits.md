@@ -93,8 +93,8 @@ None was kept.
 - **A leader's own sync wakes nobody** (`LogSync`). It nearly always ends before a follower's acknowledgement comes, so the turn that reads the acknowledgement notices it. It wakes the lane only if it is the last thing that a commit lacks, or if another sync is due.
 - **A lane that is filling doubles its beat**, from 70% of its time until it is below 45%. Time that a lane oversleeps counts as work, so a host that withholds its core lengthens the beat too.
 - **So does a lane whose callers are pipelined.** With 24 forks to a lane, a beat of 4 ms means four times the entries and syncs of 0.5.0. Callers that block keep the short beat, since their pace depends on it.
-  At first pipelined callers kept it too, unless replication took over 4 ms (adfe5c85). But a tenth of the whole test then cost 350 µs a commit on the leaders, against 252, and cost is a limit of that test where the median is not.
-  So the benchmark's pipelined edits no longer aim at 5 ms. The last form has not been timed across machines.
+  At first pipelined callers kept it too, unless replication took over 4 ms (adfe5c85). But that made a commit on one machine dearer than in 0.5.0, and cost is a limit of the whole test where the median is not. So the benchmark's pipelined edits no longer aim at 5 ms.
+  A tenth of the whole test, with adfe5c85's rule, cost 350 µs a commit on the leaders, against 252. Their sync threads woke 622 times a second, just as those of 0.5.0 did, so they were mostly on the long beat already, and the rise is that of half the packing.
 
 `paced-night.json`'s form ran once on each build, in turn: 9 nodes on 8 cores of a busy machine, 45 forks, 3,078 commits a second, 0.75 new forks a second, no collection, and 13 s after 50 of warm-up.
 The new build also has half the packing and fast takeover.
