@@ -24,6 +24,8 @@ import org.branchgraph.core.runtime.Promise;
 /** The nodes that share one branch's sweep, by their {@link SweepService}: some of its holders. */
 final class Crew {
   private static final int NODES_MAX = 64;
+  private static final long WORK_MILLIS_MAX = 180_000;
+  private static final long SILENCE_MILLIS = 10_000;
 
   private final BranchAccess branch;
   private final List<String> nodes;
@@ -78,7 +80,7 @@ final class Crew {
     Parallel.forEach(
         branch.lane(),
         requests,
-        // Beside clients, more would only wait for their node's pacer, and might time out.
+        // Beside clients, more would only wait for their node's pacer.
         (branch.rpc().pacer().hasClients() ? 1 : perNode) * size(),
         request ->
             answers.accept(
@@ -95,13 +97,23 @@ final class Crew {
     }
     String node = Collections.min(underWay.entrySet(), Map.Entry.comparingByValue()).getKey();
     underWay.merge(node, 1, Integer::sum);
-    Deadline deadline = branch.lane().deadline(SweepService.CALL_MILLIS);
+    Deadline deadline = branch.lane().deadline(WORK_MILLIS_MAX);
     Promise<R> reply = branch.rpc().call(node, CONTROL_SLOT, method, request, deadline);
-    if (reply.settle() != null) {
+    if (!succeeds(reply, node)) {
       underWay.remove(node);
       return Optional.empty();
     }
     underWay.computeIfPresent(node, (unused, count) -> count - 1);
     return Optional.of(reply.await());
+  }
+
+  /** A node that paces its work may take long, so only one that falls silent is given up. */
+  private boolean succeeds(Promise<?> reply, String node) {
+    while (!reply.endsBy(branch.lane().deadline(SILENCE_MILLIS))) {
+      if (branch.rpc().relays().ping(node, SILENCE_MILLIS).settle() != null) {
+        break;
+      }
+    }
+    return reply.isDone() && reply.failure() == null;
   }
 }

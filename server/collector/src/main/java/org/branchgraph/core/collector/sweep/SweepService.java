@@ -15,7 +15,7 @@ import org.branchgraph.core.view.Views;
  * next, and each may be repeated anywhere.
  */
 public final class SweepService {
-  static final long CALL_MILLIS = 30_000;
+  private static final long CALL_MILLIS = 30_000;
 
   static final Method<ComponentRequest, SurveyReport> SURVEY =
       new Method<>("sweep.survey", ComponentRequest.parser(), SurveyReport.parser());
