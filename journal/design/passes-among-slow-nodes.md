@@ -14,7 +14,7 @@ Release 0.5.0 ran the whole test on 1,000 nodes, whose machines lost a third of 
 Each of the first three has a test in `ManyNodesTest` that fails on the code before it. With one of six workers 200 ms away, the simulated trace of a river 4,000 deep went from 4.7 to 5.7 s to 3.45 s, on four seeds.
 The other gains were not measured by themselves.
 
-A tenth of the whole test then ran on 100 nodes, whose machines again lost a third of their time. Its garbage was gone 65 s into the night. **The pass whose worker was killed took 15 s**, and marks in the night took 15 to 18 s, of which 6 to 9 were the scan.
+A tenth of the whole test then ran on 100 nodes, whose machines again lost a third of their time. Its garbage was gone 82 s into the night. **The pass whose worker was killed took 15 s**, and marks in the night took 15 to 18 s, of which 6 to 9 were the scan.
 Two traces before the night took 54 and 40 s, while every node's warm-up filled the machines. The pass that met the faults took 65 s.
 Its deletions showed a fault of the pacing: they counted 12,000 of about 40,000 entities, and stood for 30 s, which was their calls' timeout. So they were probably done twice. A sweep now waits for as long as the node answers pings, up to three minutes.
 
