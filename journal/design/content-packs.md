@@ -91,7 +91,7 @@ The copies of one round now share that number, as a cluster's founders and the h
 
 - **The aim of 400 MB/s was missed.** In the last quiet run the nodes' lanes took 8.7 core-seconds, their compilers 7.9, and the workers that read and write the rows 5.3. The receiver had just started, so its TLS and its parsing ran cold for much of the four seconds. No longer copy was timed.
 - Each transfer has one chunk on its way at a time, and a chunk is parsed into rows on the receiver's lane.
-- A busy node's transfers are held to a fixed rate, not to the [pacer](pacer.md)'s share, since what they take from clients is mostly disk and network.
+- The figures above are from a fixed rate on busy nodes. Transfers now take the [pacer](pacer.md)'s share, which sees the disk only through slow syncs, and the network not at all.
 - Adopted tables are merged with the other tiers like any, which wrote 70 MB of the 1,470. A merge could move a table that overlaps nothing.
 - Small packs are not joined. A store that takes a trickle of content gets a file at each flush, as it did with blobs.
 - A sync's records are compressed as a whole for the log, so each replica compresses their content again: 4 µs for 1,000 bytes. Level -1 would take 2.3 µs, and 58% more room for a CSV series.

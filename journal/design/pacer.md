@@ -33,9 +33,16 @@ In `PacerTest`, four nodes with eight greedy jobs each share four simulated core
 | Two requests under way | 32, 18, 47 | 170, 105, 299 | 421 | 21 |
 | Paced, at 20 µs a write | 38, 20, 51 | 99, 49, 163 | 201 | 32 |
 | Paced, at 35 µs | 27, 17, 40 | 99, 57, 216 | 314 | 37 |
+| And not on the nodes that serve many clients | 655, 28, 659, with a stall of the disk | 69, 38, 101 | 349 | 31 |
 
 **The gap holds, and the p99s miss 50 ms.** The sweep costs about 50 core-seconds, or 1.1 ms an entity, and my first charges were half of that.
-In the last run most seconds of the sweep had an edit p99 of 50 to 110 ms. Two had 389 and 664, about ten seconds into it. The compilers took 206 µs a commit in that period against 79 before it, and no pacer reaches them.
+In the third run most seconds of the sweep had an edit p99 of 50 to 110 ms. Two had 389 and 664, about ten seconds into it. The compilers took 206 µs a commit in that period against 79 before it, and no pacer reaches them.
+A run with the JVM's logs had four seconds with a p99 of about 1 s. They began in a second with a collection pause of 86 ms, and brought 530 deoptimizations. I suspect that the sweep's memory lengthened a leader's pause, and a cold follower took over. So sweeps now avoid such nodes.
+
+## Erasing
+
+I first left it to the pacer, and 3,000 forks that were erased beside the same load gave p99s of 65, 37 and 103 ms over 50 s, against 29, 20 and 44 before. An erasure returns at once, and costs later reads on other nodes, so the coordinator's pacer probably saw nothing.
+It now also pauses beside clients, for at most 200 branches a second.
 
 ## What is not under it
 
