@@ -66,6 +66,10 @@ The owners' hashes still go in a later log entry than their links. What is lost 
 | Thousands of records a second | 74; 95; 102 | 133; 170; 145 |
 | Snapshots | 7; 4; 3 | 0; 0; 0 |
 
+Across machines, the tenth of the whole test then took **40 s where it had taken 139**, but on partner machines of four cores where those had had two. That is one run, also before content was compressed once.
+It made 170,000 records a second in its middle, after 5 s to get going. The partner used 25 of its 48 cores and lost 5 to its hosts. Its disks were under 12% busy, a restart took 4 to 6 s, and no snapshot or rehearsal ran.
+Since then a node's window starts at a quarter of its limit and stays above that, where it could fall to two calls. That has not been timed.
+
 ## The night's own forks
 
 Their records are small, so the store's rows and the compilers count, and the bytes do not. 4.3 million records of 300 forks, with three nodes on each side and ten cores, cost the source 12.1 µs each and the partner 18.5 when cold, and 5.8 and 11.4 when warm.
@@ -87,7 +91,7 @@ The compilers take a third of a cold partner. No stage is large enough for the a
 **500,000 records a second through crashes has not been shown.**
 
 - **A restart costs about 12 core-seconds.** On ten cores, the 36 crashes raised the partner's cost from 190 core-seconds to 620. In a restarted node's first 20 s the compilers took 37%, and its start 14%. No JVM lives over 24 s in this test, so the cold figure counts.
-  50 million records at 66 µs and 36 restarts are 3,700 core-seconds, so the partner needs at least four cores a node, and more to catch up.
+  50 million records at 66 µs and 36 restarts are 3,700 core-seconds, or three cores a node. The tenth across machines cost 200 µs a record with its restarts, so there even eight may be too few.
 - **A node must be back within 8 s.** The three nodes of a copyset are killed 8 s apart, and on 12 nodes the catalog's three members are one such set. While two are down no receipt is booked, and every queue waits. Across machines a restart took 4 to 10 s.
 - **A chunk has a fixed cost of 24 ms on a cold partner, and 12 on the source.** That is from 13,217 chunks of 45 records on 2,600 forks, before marks and receipts shared an update. It is a tenth of the whole, and flat: packets, syncs and wake-ups, and 28% for the compilers.
   The fixed cost of a branch is small beside it. Planning and placing all took 4 s, and publishing 3.

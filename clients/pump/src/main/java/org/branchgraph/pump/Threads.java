@@ -13,6 +13,9 @@ import java.util.stream.IntStream;
 
 /** Workers that are threads, which live for one list of items. */
 record Threads(int count, Window window) implements Workers {
+  /** Of the most and the fewest calls that a part of a job has under way. */
+  private static final int PART_WIDTH_RATIO = 4;
+
   @Override
   public Workers growingTo(int most) {
     int threads = Math.max(count, most);
@@ -22,7 +25,9 @@ record Threads(int count, Window window) implements Workers {
   @Override
   public Workers shareOf(int parts, int most) {
     int threads = Math.min(most, IntMath.divide(count, parts, CEILING));
-    int least = Math.min(threads, IntMath.divide(window.least(), parts, CEILING));
+    int least = IntMath.divide(window.least(), parts, CEILING);
+    // A share of the usual least is too few for a part that starts cold, or after an outage.
+    least = Math.min(threads, Math.max(least, parts > 1 ? threads / PART_WIDTH_RATIO : 0));
     return new Threads(threads, new Window(least, threads, System::nanoTime));
   }
 
