@@ -87,6 +87,18 @@ All on one shared and saturated machine, so times are rough and counts are not. 
 I expected the first step to reach 400 MB/s. But the controller began only one copy to a node each second, because each raises a number in the node's row, and one update can change a row only once.
 The copies of one round now share that number, as a cluster's founders and the halves of a split do.
 
+**The night.** Release 0.5.0 and this build side by side, three nodes each, 2,500 commits a second for 120 s. One run. The figures are for a commit, over three replicas.
+
+| The store's threads | 0.5.0 | Packs |
+| --- | --- | --- |
+| Bytes written | 1,400 | 1,200 |
+| Processor time, µs | 10.6 | 9.4 |
+| Bytes of content left | 330 | 336 |
+
+**Faults on real processes**, once each, with every content compared and `check` after each step: a rolling upgrade from 0.5.0, a node going back, and a refill before and after `upgrade finish`; five kills of a node that was refilling under writes;
+a flipped bit in a pack, in the index of a table of places and in that of a table of records; a missing pack and a missing table; and a refill onto a disk that was too small until it was enlarged.
+A first try at the two indexes showed nothing in 100 s, on a store of 400 MB whose scrub was resting in the midst of its content. They were then flipped before a start.
+
 ## What stands in the way
 
 - **The aim of 400 MB/s was missed.** In the last quiet run the nodes' lanes took 8.7 core-seconds, their compilers 7.9, and the workers that read and write the rows 5.3. The receiver had just started, so its TLS and its parsing ran cold for much of the four seconds. No longer copy was timed.

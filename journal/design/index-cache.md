@@ -46,5 +46,6 @@ The state with content gave no figure: the machine was overloaded with both buil
 
 ## What is left
 
+Damage to an index was since [found and repaired on real processes](content-packs.md#measured). The figures above were not taken again.
 For up to 200 ms after a quiet spell a lane may still wait for a block or a page in `pread`, [as before](row-cache.md#keeping-lanes-off-the-disk). `RWF_NOWAIT` would end that, but not every file system has it.
 Compactions and the scrub pass through the cache, and so evict pages when it is too small.
