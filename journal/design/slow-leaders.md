@@ -62,6 +62,14 @@ A node now counts as late only beyond three times the lateness of the 90th perce
 A lane has 24 forks, for [the measured reason](../measurements/whole-test-tenth.md#would-less-packing-help). With the night's skew that is not enough for the hottest: of 3,000 forks the first makes 9,900 commits a second, the third 4,100 and the tenth 1,560, where a lane of those machines carries about 2,400 at half of its time.
 So a lane with twice the usual requests sheds its lesser forks once it is 65% busy, cold or not. Dividing a branch still waits for a full lane. [The open bug](../bugs/overload/hot-shards-pass-from-machine-to-machine.md) has those trials.
 
+## Across machines
+
+One tenth of the whole test ran with these rules and the other changes of 0.6.0, on 20 machines that lost a third of their busy time. Nothing was refused before `torture` began, where 230,000 operations had been. The edit p99 of each 10 s was still 62 to 590 ms, and a commit cost 870 µs.
+Leaders handed over 15 times in those 140 s, all for their processors, and the worst periods are those with handovers. The run cannot say how much of that is the spell and how much the cure. A run with the rule switched off would.
+
+As the cut healed, the controller copied a shard from a lane that was 92% busy to a node that had never held it, and 25,000 operations were refused in the next 20 s. The refusals were not counted by shard, so that is a suspicion.
+That lane was starved of its core, and such a lane must now be 95% busy for a copy. Demanding that of all lanes left one of `PackingTest`'s overloaded for good.
+
 ## Overload and the cold start
 
 Nothing in the queues was changed. Offered 27,000 commits a second for 20 s, the nine nodes committed 24,200, which is 2.7 times the 9,000 at which their p99s are already 51, 32 and 77. One lane handed over, as the overload ended.

@@ -33,9 +33,9 @@ final class Relief {
   static final double OVERLOADED = 0.8;
 
   /** A busier lane is full as soon as a third of its core is withheld. */
-  static final double HEADROOM_GONE = 0.65;
+  private static final double HEADROOM_GONE = 0.65;
 
-  private static final double SATURATED = 0.95;
+  static final double SATURATED = 0.95;
 
   /** A new leader has cold caches and code, and for so long seems busier than it will be. */
   static final long WARMING_MILLIS = 30_000;

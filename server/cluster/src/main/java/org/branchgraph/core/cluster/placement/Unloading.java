@@ -129,7 +129,9 @@ final class Unloading {
   }
 
   private boolean move(Census.Group group) {
-    return lane.busy() > (isDominant(group) ? WORTH_A_COPY : Relief.HEADROOM_GONE)
+    double busyMin = isDominant(group) ? WORTH_A_COPY : Relief.OVERLOADED;
+    // A starved lane that keeps up at all does better than a cold one, and its spell will pass.
+    return lane.busy() > (from.machine.isStarved() ? Relief.SATURATED : busyMin)
         && group.isWhole()
         && !plan.hasColdLeader(group)
         && !plan.isRepairing()
