@@ -43,3 +43,4 @@
 | [short-time-to-live](short-time-to-live.md) | A pause during a fork shortened its time to live |
 | [watch-skips-commits-before-a-rebase](watch-skips-commits-before-a-rebase.md) | A resumed watch skipped the commits before a rebase |
 | [work-outlasts-its-right](work-outlasts-its-right.md) | A merge that was denied still committed |
+| [fork-points-of-a-chain](fork-points-of-a-chain.md) | Looking for many forks took the square of a chain's length |

@@ -2,7 +2,11 @@ package org.branchgraph.core.image;
 
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ListMultimap;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.branchgraph.core.catalog.Branch;
@@ -13,26 +17,37 @@ final class ForkPoints {
   /** So many forks get an image before they have missed anything, and keep it while unread. */
   static final int MANY = 100;
 
+  private record Point(int layer, long stamp) {}
+
   /** By layer, the newest fork's first. */
   private final ListMultimap<Integer, Long> stamps;
 
   ForkPoints(CatalogView catalog) {
     ImmutableListMultimap.Builder<Integer, Long> found = ImmutableListMultimap.builder();
+    Map<Integer, Point> known = new HashMap<>();
     catalog
         .branches()
         .filter(branch -> branch.getParent() != 0 && branch.getDeletedAt() == 0)
         .sorted(Comparator.comparingLong(Branch::getCreatedIn).reversed())
-        .forEach(
-            fork -> {
-              long stamp = Long.MAX_VALUE;
-              Branch at = fork;
-              while (catalog.branch(at.getParent()) instanceof Branch parent) {
-                stamp = Math.min(stamp, at.getForkedAt());
-                at = parent;
-              }
-              found.put(at.getId(), stamp);
-            });
+        .map(fork -> pointOf(fork, catalog, known))
+        .forEach(point -> found.put(point.layer(), point.stamp()));
     stamps = found.build();
+  }
+
+  /** Notes those of its ancestors too, so that a chain of forks is walked only once. */
+  private static Point pointOf(Branch fork, CatalogView catalog, Map<Integer, Point> known) {
+    Deque<Branch> below = new ArrayDeque<>();
+    Branch at = fork;
+    while (!known.containsKey(at.getId()) && catalog.branch(at.getParent()) instanceof Branch parent) {
+      below.push(at);
+      at = parent;
+    }
+    Point point = known.getOrDefault(at.getId(), new Point(at.getId(), Long.MAX_VALUE));
+    for (Branch child : below) {
+      point = new Point(point.layer(), Math.min(point.stamp(), child.getForkedAt()));
+      known.put(child.getId(), point);
+    }
+    return point;
   }
 
   List<Integer> layersWithMany() {
