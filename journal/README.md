@@ -213,6 +213,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [measuring](measurements/measuring.md) | How the benchmark measures, and finds the highest rate |
 | [cost-of-the-fixes](measurements/cost-of-the-fixes.md) | What the bug fixes cost, without faults and with a node killed |
 | [night-across-machines](measurements/night-across-machines.md) | The night across machines, with budgets for peers |
+| [whole-test-full](measurements/whole-test-full.md) | The whole test on 1,000 nodes: where the time goes, and what gave way |
 | [whole-test-tenth](measurements/whole-test-tenth.md) | A tenth of the whole test across machines, and what gave way |
 | [night-by-role](measurements/night-by-role.md) | The night's cost, by role and stage |
 | [cost-elsewhere](measurements/cost-elsewhere.md) | What the night's gains cost other work |
