@@ -6,9 +6,9 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.Map;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 
@@ -38,7 +38,8 @@ final class ForkPoints {
   private static Point pointOf(Branch fork, CatalogView catalog, Map<Integer, Point> known) {
     Deque<Branch> below = new ArrayDeque<>();
     Branch at = fork;
-    while (!known.containsKey(at.getId()) && catalog.branch(at.getParent()) instanceof Branch parent) {
+    while (!known.containsKey(at.getId())
+        && catalog.branch(at.getParent()) instanceof Branch parent) {
       below.push(at);
       at = parent;
     }
