@@ -38,7 +38,7 @@ A new leader makes connections and refills its cache. That fills its card for a 
 | A fork with five times `split_load` is divided before it sheds a few neighbours | 24 to 26; 39 to 200; 200 to 550 | Kept: it saves one or two rounds |
 | The fourth row with 48 forks to a lane | 70 to 700; 26 to 31; 110 to 220 | So the packing is not the cause |
 
-With the rule for congestion as well, the test's own settled p99 was 49, 69 and 445 ms on three seeds.
+With the rule for congestion as well, the test's own settled p99 was 49, 69 and 445 ms on three seeds. After the beat went back to 8 ms and copies from starved lanes became rarer, it was 286, 620 and 632; which change did that is not known.
 
 The seeds differ more than the rows do, so these figures choose little. **Wrong guess: a lane's busy share measures its room.** In this simulation a lane is 75% busy with 550 requests a second and 100% with 1,430, since its batches grow.
 
