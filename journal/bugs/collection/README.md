@@ -14,3 +14,4 @@
 | [sweep-misses-a-new-node](sweep-misses-a-new-node.md) | A sweep took what a transaction on a new node had read |
 | [touched-garbage-stays](touched-garbage-stays.md) | Inherited garbage stays in a fork whose edits left it unchanged |
 | [vast-cycle-stays](vast-cycle-stays.md) | A garbage cycle whose ids do not fit in memory stays |
+| [weak-commit-conflicts-after-a-cut](weak-commit-conflicts-after-a-cut.md) | A weak commit conflicted after a cut of two minutes |

@@ -68,8 +68,13 @@ public final class CommitLease implements Presence {
 
   private void renewIfGivenUp() {
     if (LeaseStops.isGivenUp(catalog.view(), self)) {
-      lane.execute(() -> wanted.complete(DONE));
+      inquire();
     }
+  }
+
+  @Override
+  public void inquire() {
+    lane.execute(() -> wanted.complete(DONE));
   }
 
   void start() {
@@ -91,7 +96,7 @@ public final class CommitLease implements Presence {
     if (isBefore(end, nanos)) {
       return true;
     }
-    lane.execute(() -> wanted.complete(DONE));
+    inquire();
     return false;
   }
 

@@ -1,5 +1,6 @@
 package org.branchgraph.core.transaction;
 
+import org.branchgraph.core.runtime.Failure;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
@@ -305,25 +306,37 @@ public final class Transaction extends Bag.Member {
     if (checksId) {
       shell.setIdPosition(CommitAttempt.positionOf(id, layers.id()));
     }
-    if (kind == Kind.WRITER && snapshot.stamp() != 0) {
-      guardAgainstUnseenSweeps(shell);
+    boolean isGuarded =
+        kind == Kind.WRITER && snapshot.stamp() != 0 && guardAgainstUnseenSweeps(shell);
+    try {
+      return commits.run(shell.build(), author);
+    } catch (Failure failure) {
+      // The guard is no read of the user's, and a weak transaction never conflicts.
+      throw isGuarded && !begin.getStrong() && failure.kind() == Failure.Kind.CONFLICT
+          ? endedInCut()
+          : failure;
     }
-    return commits.run(shell.build(), author);
   }
 
   /**
    * The collector does not wait for a node that was given up. One that may be, and cannot ask, has
-   * the shards check that no sweep has touched what the commit names.
+   * the shards check that no sweep has touched what the commit names. Returns whether they must.
    */
-  private void guardAgainstUnseenSweeps(CommitRequest.Builder shell) {
+  private boolean guardAgainstUnseenSweeps(CommitRequest.Builder shell) {
+    transactions.awaitPresence(beganAt, deadline());
     // In this order, since a node counts its return before it is certain again.
     boolean inDoubt = transactions.mayBeGivenUp();
     if (transactions.returns() != returnsBefore) {
-      throw UNAVAILABLE.because(
-          "this transaction ended while its node was cut off, so it cannot write; run it again");
+      throw endedInCut();
     } else if (inDoubt) {
       shell.addReads(rescues().unsweptCondition(steps));
     }
+    return inDoubt;
+  }
+
+  private static Failure endedInCut() {
+    return UNAVAILABLE.because(
+        "this transaction ended while its node was cut off, so it cannot write; run it again");
   }
 
   private long after() {

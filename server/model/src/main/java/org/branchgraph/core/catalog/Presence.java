@@ -24,4 +24,7 @@ public interface Presence {
 
   /** Whether it cannot have been given up since its last return. */
   boolean isCertain(long nanos);
+
+  /** Has it ask the catalog now. Does not wait. */
+  default void inquire() {}
 }

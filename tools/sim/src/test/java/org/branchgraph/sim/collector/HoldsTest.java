@@ -88,6 +88,46 @@ class HoldsTest {
   }
 
   @Test
+  void itsWeakTransactionCommitsInTheMomentAfterACutOfMinutes() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "a>b");
+          SimNode remote = notCoordinating(scene);
+          SimTransaction tx = weakReaderOn(scene, remote);
+          scene.cluster.isolate(List.of(remote));
+          scene.world.sleep(130_000 + scene.world.random().nextLong(5000));
+          scene.without(remote).collect();
+          scene.world.network().heal();
+          tx.link("root", "to", "a");
+          tx.commit();
+          assertThat(entities(scene.main)).containsExactly("a", "b");
+        });
+  }
+
+  @Test
+  void weakTransactionIsNeverToldOfAConflictThoughItsNodeLacksTheCatalog() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "a>b");
+          SimNode remote = notCoordinating(scene);
+          SimTransaction tx = weakReaderOn(scene, remote);
+          scene.age();
+          assertThat(scene.collect().getDeferred()).isEqualTo(2);
+          scene.cluster.starveOfCatalog(remote);
+          scene.world.sleep(130_000);
+          tx.link("root", "to", "a");
+          assertThat(ClientError.codeOf(tx::commit)).isIn(null, ErrorCode.UNAVAILABLE);
+        });
+  }
+
+  private static SimTransaction weakReaderOn(Scene scene, SimNode node) {
+    scene.world.sleep(2000);
+    SimTransaction tx = scene.cluster.client(node).branch("main").weak();
+    present(tx, "a");
+    return tx;
+  }
+
+  @Test
   void deadNodeIsGivenUpOnceItIsRetired() {
     Scene.play(
         1,
