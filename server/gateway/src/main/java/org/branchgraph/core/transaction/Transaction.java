@@ -1,6 +1,5 @@
 package org.branchgraph.core.transaction;
 
-import org.branchgraph.core.runtime.Failure;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
@@ -29,6 +28,7 @@ import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Bag;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.shard.Claim;
 import org.branchgraph.core.shard.CommitAttempt;
 import org.branchgraph.core.shard.CommitRequest;

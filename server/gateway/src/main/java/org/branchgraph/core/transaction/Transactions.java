@@ -1,6 +1,5 @@
 package org.branchgraph.core.transaction;
 
-import org.branchgraph.core.runtime.Stamps;
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 
 import java.util.HashMap;
@@ -26,6 +25,7 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.JobGate;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.Claim;
 import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.Reads;
