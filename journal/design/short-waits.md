@@ -108,3 +108,13 @@ So the edit misses its 5 ms by half a millisecond. A blocking read was never hel
 
 The price is highest where entries are smallest. `packed.json` at 2,500 commits a second ran once on three nodes, beside 0.5.0, for 120 s. The lanes went from 213 to 321 µs a commit and the syncs from 32 to 62.
 Half the packing and twice the beat make that three times the entries. That was with the short beat for pipelined callers.
+
+With the long beat for them (9bd0552b), the same workload ran once on each build, side by side, on a busy machine. All checks passed. The new build had three leaders, and the old one two.
+
+| | Median | p99 | µs a commit, without the compilers | TCP segments a second |
+| --- | --- | --- | --- | --- |
+| 0.5.0 | 10.6, 7.0, 14.8 | 58, 48, 72 | 460 | 28,670 |
+| 9bd0552b | 12.5, 4.9, 20.9 | 59, 31, 81 | 469 | 23,498 |
+
+So the cost is level again. An edit is 2 ms slower and a strong transaction 6, perhaps because the tick is now as long as the beat. One run cannot tell that from noise.
+A tick of 4 ms under the long beat ran twice beside it, while the machine was overloaded. The median edit was 16.5 against 14.8 ms, and then 76 against 119. That shows nothing, so it was not kept. It is worth timing on a quiet machine.
