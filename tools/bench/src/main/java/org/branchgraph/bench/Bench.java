@@ -22,6 +22,9 @@ public final class Bench {
   public static final String FIRST_HUB = Basin.id(0);
   private static final Duration GARBAGE_WAIT = Duration.ofMinutes(2);
 
+  /** Earlier clusters are measured too, to compare releases. */
+  private static final int PREPARES_FROM_VERSION = 4;
+
   private final Workload workload;
   private final List<Period> periods;
   private final Venue venue;
@@ -260,7 +263,9 @@ public final class Bench {
 
   /** As the manual tells an operator to do between the forking and the night. */
   private void prepareImages() {
-    if (team.isFirst() && workload.branches().count() > 0) {
+    if (team.isFirst()
+        && workload.branches().count() > 0
+        && Patience.status(database).getVersion() >= PREPARES_FROM_VERSION) {
       long start = System.nanoTime();
       boolean walks = workload.weakRead().upstreamShare() > 0;
       PrepareState state = Patience.get(() -> main.prepare(walks, false));
