@@ -95,6 +95,9 @@ The copies of one round now share that number, as a cluster's founders and the h
 | Processor time, µs | 10.6 | 9.4 |
 | Bytes of content left | 330 | 336 |
 
+That run had no warm-up, and its edits' p99 was 1,573 ms against 461 for 0.5.0; the two builds differ in much else. To see whether flushes cause such stalls, both ran again side by side after 30 s of warm-up,
+with a store of 128 MiB so that they flushed often. At 2,000 commits a second the p99 was 37.6 against 38.4 ms, and the longest edit took 154 against 158. The cold run's difference was not traced.
+
 **Faults on real processes**, once each, with every content compared and `check` after each step: a rolling upgrade from 0.5.0, a node going back, and a refill before and after `upgrade finish`; five kills of a node that was refilling under writes;
 a flipped bit in a pack, in the index of a table of places and in that of a table of records; a missing pack and a missing table; and a refill onto a disk that was too small until it was enlarged.
 A first try at the two indexes showed nothing in 100 s, on a store of 400 MB whose scrub was resting in the midst of its content. They were then flipped before a start.
@@ -106,4 +109,4 @@ A first try at the two indexes showed nothing in 100 s, on a store of 400 MB who
 - The figures above are from a fixed rate on busy nodes. Transfers now take the [pacer](pacer.md)'s share, which sees the disk only through slow syncs, and the network not at all.
 - Adopted tables are merged with the other tiers like any, which wrote 70 MB of the 1,470. A merge could move a table that overlaps nothing.
 - Small packs are not joined. A store that takes a trickle of content gets a file at each flush, as it did with blobs.
-- A sync's records are compressed as a whole for the log, so each replica compresses their content again: 4 µs for 1,000 bytes. Level -1 would take 2.3 µs, and 58% more room for a CSV series.
+- Compressing 1,000 bytes takes 4 µs. Level -1 would take 2.3 µs, and 58% more room for a CSV series.
