@@ -49,6 +49,9 @@ final class UnderFaults {
   UnderFaults(Stage stage, Recorder recorder) {
     this.stage = stage;
     this.recorder = recorder;
+    if (stage.disconnected()) {
+      recorder.allowWithheldStamps();
+    }
     this.database = stage.source().database();
     this.seeds = new SplittableRandom(stage.seed());
     ClusterStatus status =

@@ -134,7 +134,8 @@ final class Attempt {
     answer.forEach(read -> reads.add(new Read(read.cell(), read.value(), writesBefore)));
     snapshotAgeNanos = tx.snapshotAge().toNanos();
     // Asking mends a strong snapshot's stamp, so half of those are only looked at after the end.
-    if (level != Level.STRONG || id % 2 == 0) {
+    boolean mayBeWithheld = pipelined && recorder.allowsWithheldStamps();
+    if (level != Level.STRONG || (id % 2 == 0 && !mayBeWithheld)) {
       timed(tx::snapshot);
     }
   }

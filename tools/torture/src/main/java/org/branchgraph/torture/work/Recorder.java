@@ -24,6 +24,16 @@ public final class Recorder {
   private final String run = "t" + Integer.toHexString(ThreadLocalRandom.current().nextInt());
   private final AtomicLong ids = new AtomicLong();
   private volatile boolean stopped;
+  private volatile boolean allowsWithheldStamps;
+
+  /** Faults from outside may take both a shard and its branch's witnesses away. */
+  public void allowWithheldStamps() {
+    allowsWithheldStamps = true;
+  }
+
+  boolean allowsWithheldStamps() {
+    return allowsWithheldStamps;
+  }
 
   public History history() {
     return history;
