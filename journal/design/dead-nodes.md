@@ -9,7 +9,7 @@ Among 600 machines one is often down, and rows of deleted forks fill the catalog
 | --- | --- |
 | The node comes back, and commits a transaction whose reads were swept | It gets a lease only by removing the row, and so learns that it was given up. Transactions that began before cannot commit. Its floor for snapshots starts anew, as after a restart |
 | It commits before it has reached the catalog | From two minutes after its last renewal, each commit that follows a read also has the shards check that no named entity was flagged or swept since the snapshot |
-| It reads what has been pruned | Shards already refused reads below their horizon, and pinned reads by an older catalog than the one that they pruned by |
+| It reads what has been pruned | Shards already refused reads below their horizon, and pinned reads by an older catalog than the one that they pruned by. What a fork inherits [lacked that check](../bugs/collection/erased-fork-read-after-a-cut.md) |
 
 The second row matters for a weak `put`. Without the check it brought a swept entity back alone, without the rest of its cycle.
 

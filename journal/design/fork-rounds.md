@@ -52,7 +52,10 @@ On real nodes, with five forks a second of a `main` that had just gone quiet, in
 | 3 nodes, 1,024 shards | 32 to 40; lost in the idle count | 23 to 29; 54 to 77 |
 | 3 nodes, 16 shards, which pass a barrier | 14 to 16; 53 to 57 | 15 to 19; 69 to 74 |
 
-Processor time was lost in the noise of the idle cluster, except in the last row, where it rose from 2 or 3 ms to 8 to 11. That is probably the short ceilings. The p99s beside 120 forks a second were not measured.
+Processor time was lost in the noise of the idle cluster, except in the last row, where it rose from 2 or 3 ms to 8 to 11. That is probably the short ceilings.
+
+**The aim for 120 forks a second is not shown.** I had one run of each build, on an overloaded machine: six nodes, 256 shards, and 1,500 commits a second with a fifth on `main`. Nothing was refused, and both missed 50 ms.
+0.5.0 had p99s of 66, 29 and 111 ms, and this release 123, 58 and 249. The median fork went from 103 to 63 ms, and remote reads from 0.09 to 0.20 a commit, probably because followers send a new fork's reads on.
 
 ## Planted bugs
 

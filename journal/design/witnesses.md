@@ -73,7 +73,7 @@ The nodes were half warm. The newer build also has the other changes of this rel
 Both aims are met: 15 packets where 30 were allowed, and 1,024 shards are faster than 16, which still pass a barrier so that readers never conflict.
 Beside looks, an edit on 24 nodes took 9 to 11 packets against 4 to 5, and 3.1 to 5.1 ms against 3.0. On three nodes it took 1.7 to 2.1 ms against 1.3 to 1.5. That client is so fast that it meets the 2 ms which a lane leaves between its calls to witnesses.
 
-`torture promises --shared` held on six nodes and 40 shards, through an upgrade from 0.5.0, a kill and a pause.
+With `--disconnected`, `torture` now accepts that a pipeline's stamp is withheld. `torture promises --shared` held on six nodes and 40 shards, through an upgrade from 0.5.0, a kill and a pause.
 
 ## Planted bugs
 

@@ -709,3 +709,5 @@ The reader made one change of its own: `UnlistedSplitTest` asks a fixed node for
 | `EntityImageTest.whenAllHoldersAreLateFewReadsGoToTheShards` | It compared calls to shards with calls to holders, which carry more reads. It now demands that the shards get under a fifth of the reads | Stricter: the code that it had passed on 39 of 40 seeds failed it on 28, and was [changed](../design/image-before-the-night.md#late-holders) |
 | `PackingTest` | A lane has [24 places](../design/slow-leaders.md) for new forks, not 48. The counts of forks and lanes follow from that, and are as tight as before |
 | `HotForksTest` | Still marked, for [another cause](../bugs/overload/hot-shards-pass-from-machine-to-machine.md). It plays three seeds, since some pass |
+| `torture --disconnected`, the stamp of a pipelined strong transaction | It may be withheld, as the guarantees allow beside a silent shard. One that is shown is judged as before, and without that option nothing has changed |
+| `DeadNodeTest.withoutASilentMachine…` | Stricter: the node that comes back is now kept from the catalog while it reads |

@@ -10,6 +10,7 @@
 | [much-garbage-kills-coordinators](much-garbage-kills-coordinators.md) | Much garbage ran one coordinator after another out of memory |
 | [put-beside-pruning-of-remains](put-beside-pruning-of-remains.md) | A put failed if its id's remains went between two reads |
 | [put-on-collected-id-wipes](put-on-collected-id-wipes.md) | A put on a collected id made the merge wipe the target's entity |
+| [erased-fork-read-after-a-cut](erased-fork-read-after-a-cut.md) | A node that came back read an erased fork wrongly |
 | [sweep-harms-open-transactions](sweep-harms-open-transactions.md) | Sweeps tore open snapshots, and took what had been read |
 | [sweep-misses-a-new-node](sweep-misses-a-new-node.md) | A sweep took what a transaction on a new node had read |
 | [touched-garbage-stays](touched-garbage-stays.md) | Inherited garbage stays in a fork whose edits left it unchanged |

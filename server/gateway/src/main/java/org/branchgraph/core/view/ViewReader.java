@@ -1,5 +1,6 @@
 package org.branchgraph.core.view;
 
+import org.branchgraph.core.catalog.Catalog;
 import static org.branchgraph.core.shard.route.Router.Patience.HEDGED;
 import static org.branchgraph.core.shard.route.Router.Patience.PATIENT;
 import static org.branchgraph.core.shard.route.Router.Patience.POOLED;
@@ -40,7 +41,11 @@ public final class ViewReader {
   private static final int IMAGE_ROOM_PER_SPAN = 4 << 10;
   private static final int IMAGE_ROOM_MAX = 1 << 20;
 
+  /** No node is given up sooner, and until then pruning waits for it. */
+  private static final long TRUSTED_CATALOG_MILLIS = 120_000;
+
   private final Lane lane;
+  private final Catalog catalog;
   private final Pacer pacer;
   private final LayerReader layers;
   private final InheritedCache cache;
@@ -49,7 +54,8 @@ public final class ViewReader {
   private @Nullable LayerImages images;
 
   public ViewReader(
-      Rpc rpc, Router router, InheritedCache cache, HeapBudget heap, MirrorChecks mirrors) {
+      Rpc rpc, Router router, Catalog catalog, InheritedCache cache, HeapBudget heap, MirrorChecks mirrors) {
+    this.catalog = catalog;
     this.cache = cache;
     lane = router.lane();
     pacer = rpc.pacer();
@@ -240,7 +246,9 @@ public final class ViewReader {
 
     @Override
     public Promise<PointAnswer> point(Layer layer, Span span, boolean liveOnly, int limit) {
-      return points.read(layer, span, liveOnly, limit, deadline);
+      return mayBePruned(layer)
+          ? Promise.of(PointAnswer.Refused.SCAN_INSTEAD)
+          : points.read(layer, span, liveOnly, limit, deadline);
     }
 
     @Override
@@ -270,16 +278,27 @@ public final class ViewReader {
     @Override
     public ScanQueue.Scan scan(Layer layer, List<Span> missing, int limit) {
       // What is asked for often is in the gateways' caches, so the replicas' rows would only miss.
-      ScanSpec spec = layer.spec(limit, content).setUncached(true).build();
+      ScanSpec.Builder spec = layer.spec(limit, content).setUncached(true);
+      if (mayBePruned(layer)) {
+        spec.setCatalogVersion(0);
+      }
       Router.Patience patience =
           !missing.getFirst().isWithinEntity() ? PATIENT : content ? HEDGED : POOLED;
-      return new ScanQueue.Scan(spec, missing, patience);
+      return new ScanQueue.Scan(spec.build(), missing, patience);
     }
 
     @Override
     public ScanQueue start(Iterator<ScanQueue.Scan> scans) {
       return new ScanQueue(layers, scans, depth, deadline);
     }
+  }
+
+  /**
+   * A node that has long been away may not know that a fork is gone, with the versions that it
+   * held. Replicas then check the node's version of the catalog, which they do only for a scan.
+   */
+  private boolean mayBePruned(Layer layer) {
+    return layer.pinned() && catalog.ageMillis() > TRUSTED_CATALOG_MILLIS;
   }
 
   private LayerFilters.Filter filterOf(Layer layer) {

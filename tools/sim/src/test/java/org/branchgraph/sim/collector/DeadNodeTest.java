@@ -1,5 +1,7 @@
 package org.branchgraph.sim.collector;
 
+import org.branchgraph.core.log.Member;
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.collector.Scene.draw;
 import static org.branchgraph.sim.collector.Scene.entities;
@@ -122,11 +124,31 @@ class DeadNodeTest {
 
   @Test
   void withoutASilentMachineVersionsArePrunedAndDeletedForksErased() {
+    pruneAndEraseWithout(scene -> scene.world.pick(scene.cluster.nodes()));
+  }
+
+  @Test
+  void aNodeThatComesBackShowsNoErasedForkThoughItMustAskOthersForWhatThatInherited() {
+    pruneAndEraseWithout(
+        scene -> {
+          List<String> holders =
+              scene.cluster.replication().votersOf(scene.cluster.shardOf(scene.main, "a").getId())
+                  .stream()
+                  .map(Member::getNode)
+                  .toList();
+          return scene.cluster.nodes().stream()
+              .filter(node -> !holders.contains(node.address()))
+              .findFirst()
+              .orElseThrow();
+        });
+  }
+
+  private static void pruneAndEraseWithout(Function<Scene, SimNode> chosen) {
     Scene.play(
         1,
         FOUR,
         scene -> {
-          SimNode silent = scene.world.pick(scene.cluster.nodes());
+          SimNode silent = chosen.apply(scene);
           Scene others = scene.without(silent);
           draw(others.main, "root>a");
           long first = others.main.write(tx -> tx.set("a", Map.of("n", 1L)));
@@ -144,6 +166,7 @@ class DeadNodeTest {
           CatalogView catalog = others.cluster.leaderOf(1).gateway().catalog().view();
           assertThat(catalog.horizon()).isGreaterThan(first);
           assertThat(catalog.branch(fork.id())).isNull();
+          scene.cluster.starveOfCatalog(silent);
           scene.world.network().heal();
           // Its copy of the catalog still has the fork, whose parent has lost what that held.
           ClientError.codeOf(() -> assertThat(open.number("a", "n")).isEqualTo(1));
