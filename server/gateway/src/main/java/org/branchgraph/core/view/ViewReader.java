@@ -1,6 +1,5 @@
 package org.branchgraph.core.view;
 
-import org.branchgraph.core.catalog.Catalog;
 import static org.branchgraph.core.shard.route.Router.Patience.HEDGED;
 import static org.branchgraph.core.shard.route.Router.Patience.PATIENT;
 import static org.branchgraph.core.shard.route.Router.Patience.POOLED;
@@ -16,6 +15,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
@@ -54,7 +54,12 @@ public final class ViewReader {
   private @Nullable LayerImages images;
 
   public ViewReader(
-      Rpc rpc, Router router, Catalog catalog, InheritedCache cache, HeapBudget heap, MirrorChecks mirrors) {
+      Rpc rpc,
+      Router router,
+      Catalog catalog,
+      InheritedCache cache,
+      HeapBudget heap,
+      MirrorChecks mirrors) {
     this.catalog = catalog;
     this.cache = cache;
     lane = router.lane();

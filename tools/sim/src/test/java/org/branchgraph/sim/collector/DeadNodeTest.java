@@ -1,7 +1,5 @@
 package org.branchgraph.sim.collector;
 
-import org.branchgraph.core.log.Member;
-import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.collector.Scene.draw;
 import static org.branchgraph.sim.collector.Scene.entities;
@@ -14,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.core.catalog.Catalog;
@@ -22,6 +21,7 @@ import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.cluster.recovery.LeaseStops;
+import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
@@ -132,7 +132,10 @@ class DeadNodeTest {
     pruneAndEraseWithout(
         scene -> {
           List<String> holders =
-              scene.cluster.replication().votersOf(scene.cluster.shardOf(scene.main, "a").getId())
+              scene
+                  .cluster
+                  .replication()
+                  .votersOf(scene.cluster.shardOf(scene.main, "a").getId())
                   .stream()
                   .map(Member::getNode)
                   .toList();
