@@ -19,7 +19,7 @@ The detector is one for each lane and peer, so a lane with many groups probes on
 The timer is one that the lane drops unseen, so it causes no wake-up. The follower that misses the stream has the others probe too. Their verdicts thus come together, and each rests on its own evidence.
 That message goes over the connection for entries, and is sent once a second anyway, so the successor's first entry needs no handshake.
 
-Pre-votes came one of three ways, and each cost a tick or more:
+By the code, pre-votes could go wrong in three ways, and each would cost a tick or more:
 
 - The first to ask was refused, since the other had no verdict yet. Now each asks at its own verdict.
 - The second had the shorter log, and the first was still waiting. Now that makes the first ask again.
@@ -31,7 +31,7 @@ I had planned a fixed order with a delay for the second. It would have put that 
 
 | Trouble | What holds | In `TakeoverTest` |
 | --- | --- | --- |
-| A leader with a backlog | It answers probes before each turn, ahead of its queue | `SlowNodesTest`, and `ContainmentTest` at thrice the capacity, lose no leader |
+| A leader with a backlog | It answers probes before each turn, ahead of its queue | `SlowNodesTest`, and `ContainmentTest` at thrice the capacity, lose no leader. An earlier version failed the second once, for a reason that was not traced |
 | A slow network | The patience is three times the upper quartile of 16 round trips. A late echo calls the candidate back | No election at 80 ms with jitter of 60 |
 | A follower's own stall | It waits in steps of 4 ms, each of which counts for 8 at most | None, also when both stall |
 | One broken link | The other follower refuses | None |
@@ -61,4 +61,46 @@ A quiet shard's successor has those 200 ms to wait. An election after 70 ms woul
 
 ## Warm successors
 
-One weak transaction in 256 goes to each of two followers.
+The Java client sends one weak transaction in 256 to each of two followers, on the leader's lane. That opens the connections and loads the classes. I expected it to do for the compilers too, and it does not.
+A follower's first spell as leader costs it twice the processor time, spread evenly over the commit and read paths, with 1.6 s of compiling in 2 s. Where the leader's lane was half full, the successor's is full, and calls take 0.5 to 1.5 s. Its later takeovers are quick.
+
+A share of one in 32 worked in the prototype. It would put 6% of all calls on the followers' machines, whose stalls would then set the p99, so I left it. The Python client sends none: each connection takes two threads.
+What does warm a follower is the rehearsal of `branch prepare`, for 100 forks or more.
+
+## Results
+
+`noisy-night` on 9 nodes. Triples are edit / read / strong, in ms. Nothing was refused in any of these runs, and all checks passed.
+
+**Cold followers.** The same build with the takeover switched off and on, three seeds in turn, after 28 s of warm-up. Three clusters shared 32 virtual cores and were short of processor time. The four faults followed each other within 38 s, so in the last two the successor had itself just restarted.
+"Off" has no probes, no overdue calls, a ceiling of 250 ms, and a client that neither leaves nor warms.
+
+| | Edit p99, off | On | Slowest call, off | On | Gap, off | On |
+| --- | --- | --- | --- | --- | --- | --- |
+| `none` | 21 to 34 | 21 to 34 | 68 to 123 | 58 to 213 | 47 to 114 | 48 to 169 |
+| `stalls` | 93 to 162 | **164 to 319** | 301 to 387 | **627 to 737** | 296 to 337 | 187 to 408 |
+| `freeze` | 1,655 to 2,015 | 311 to 358 | 2,212 to 2,769 | 565 to 799 | 636 to 1,002 | 289 to 354 |
+| `restart` | 171 to 1,401 | 112 to 389 | 1,384 to 1,737 | 606 to 676 | 247 to 707 | 231 to 513 |
+| `power-cut` | 1,425 to 1,868 | 1,057 to 1,130 | 1,991 to 2,916 | 1,655 to 3,408 | 589 to 908 | 813 to 1,011 |
+| `kill` | 1,028 to 1,212 | 190 to 1,507 | 1,655 to 2,261 | 350 to 2,277 | 399 to 690 | 225 to 877 |
+
+So while followers are cold, a takeover costs more than the short stall that it ends. In `none` a commit cost 743 to 860 µs off, and 818 to 904 on: the medians differ by 5%, with or without the compilers.
+
+**Warm followers.** Single runs on a busy host.
+
+| | p99 | Slowest | Gap |
+| --- | --- | --- | --- |
+| 100 forks, so the nodes had rehearsed: `none` | 28/17/44 | 93/49/65 | 93 |
+| `stalls` | 69/32/113 | 350/198/315 | 272 |
+| `freeze` | 48/25/104 | 165/138/171 | 162 |
+| `power-cut` | 36/21/50 | 193/127/204 | 189 |
+| 45 forks, after 40 s of stalls, logs in memory: `freeze` | 23/16/29 | 125/95/104 | 93 |
+| `kill` | 20/15/56 | 124/105/118 | 94 |
+
+Release 0.5.0's code had 118/95/123 in `stalls` on that host, calls of 2.0 s in `freeze`, and 16,209 refusals in `power-cut`. The parts were not measured one by one, except in the simulation as told above.
+
+## What stands in the way
+
+- **Cold code**, as the first table shows. A follower of a busy stream could rehearse by itself, at about 12 core-seconds. Or a cold one could stand last, as an unsteady one does; clients would then have to stay as long.
+- **The p99 under stalls.** A takeover takes 40 ms to notice, and 50 to elect, resolve and commit again. So about 100 edits are over 50 ms each time, which with two busy leaders is 0.7% already. Less patience would take pauses of the collector for stalls.
+- **The leadership goes back** to the preferred node after 3 s, unless the placement controller adopts the successor.
+- The catalog still waits 0.9 s. A gateway that freezes between its prepares and its decision, and leads none of their shards, holds their locks for a second unless its client resolves the commit.
