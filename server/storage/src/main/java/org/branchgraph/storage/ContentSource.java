@@ -1,6 +1,5 @@
 package org.branchgraph.storage;
 
-
 /** Walks through {@link Place}s, and reads the content at one only when it is asked for. */
 final class ContentSource extends SortedSource {
   private final SortedSource places;
