@@ -84,7 +84,16 @@ Their records are small, so the store's rows and the compilers count, and the by
 | Source: comparing and cutting | 13% |
 | Source: encoding and compressing | 9% |
 
-The compilers take a third of a cold partner. No stage is large enough for the aim of 2.5 times.
+The compilers take a third of a cold partner. **None of the changes above gains here, and the aim of 2.5 times is missed.** `scripts/time-night-sync DIR 0-11 0-11 0 0 --edits 4000000` synced 5.8 million records, in turn on the quiet machine:
+
+| Thousands of records a second | adb76b52 | 668b7468 |
+| --- | --- | --- |
+| Cold | 354; 348; 382 | 386; 346; 355 |
+| Warm | 492; 495; 484 | 488; 515; 494 |
+| Warm, µs a record of source and partner | 8.6, 13.6; 8.7, 13.1; 9.1, 13.5 | 7.5, 14.3; 7.9, 12.4; 7.8, 13.2 |
+
+About eleven of the twelve cores work. The read-back that went was small, and compressing small records probably costs what it saves. Each node's runs are also sliced by themselves, which made 960 chunks of 740.
+2.5 times means 9 µs for both sides together. That needs tables which are built once and adopted, a cutter without an object for each record, and code that is compiled before the sync.
 
 ## What still stands in the way
 
