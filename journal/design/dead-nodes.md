@@ -22,7 +22,7 @@ The second row matters for a weak `put`. Without the check it brought a swept en
 | Wait until its shards are rebuilt | That has no bearing on its transactions, and never happens on three nodes. The horizon still waits for a shard without a majority |
 
 **Tests.** `DeadNodeTest` cuts off, pauses or crashes a node whose transactions have read rings of garbage, and brings it back at a random moment while passes run. It passed 15 seeds of each of its four absences.
-With the shards' check taken out, one of 12 plays broke a ring.
+With the shards' check taken out, one of 12 plays broke a ring. On four real nodes, collection went on 219 s after one was killed, and that node later rejoined.
 
 **What remains.** Whether a commit carries the check still depends on the node's two clocks, with a margin of 30 s. If both stand still, a weak `put` in the moment after its return can revive a swept entity. No link can dangle, and nothing reachable is lost.
 A node that refuses connections for a few seconds, as in a restart, still defers that pass's garbage.

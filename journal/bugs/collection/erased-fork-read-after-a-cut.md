@@ -9,6 +9,7 @@ Just after the heal, a weak transaction on that node read the fork, and got an e
 Before, that took a node that was away for a day or retired.
 
 **Fix.** A node that has not heard the catalog for two minutes reads inherited records by scans that carry its version. A replica that has pruned by a later one refuses, and the node catches up and finds the fork gone.
+The rule is in `LayerReader`, so it also covers the scans that fill filters and read ahead. I could not make those give a wrong answer without it, in three attempts.
 
 **Cost.** Such a node does without point reads and their image. If a replica pruned by a catalog that the node just missed, it serves no inherited records from that replica until it hears the catalog.
 The two minutes are measured by the node's own clock, like those of the check on its commits.

@@ -1,5 +1,6 @@
 package org.branchgraph.core.view;
 
+import org.branchgraph.core.catalog.Catalog;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 import static org.branchgraph.core.shard.route.Router.Patience.IMPATIENT;
 import static org.branchgraph.core.shard.route.Router.Patience.PATIENT;
@@ -58,11 +59,16 @@ public final class LayerReader {
     LayerPagesMessage ask(int shard, List<Span> spans, int room);
   }
 
+  /** No node is given up sooner, and until then pruning waits for it. */
+  private static final long TRUSTED_CATALOG_MILLIS = 120_000;
+
   private final Router router;
+  private final Catalog catalog;
   private final HeapBudget heap;
   private final MirrorChecks mirrors;
 
-  LayerReader(Router router, HeapBudget heap, MirrorChecks mirrors) {
+  LayerReader(Router router, Catalog catalog, HeapBudget heap, MirrorChecks mirrors) {
+    this.catalog = catalog;
     this.mirrors = mirrors;
     this.heap = heap;
     this.router = router;
@@ -189,7 +195,7 @@ public final class LayerReader {
           Call call =
               (shard, some, room) -> {
                 ScanSpec.Builder bounded = spec.toBuilder().setRoom(room);
-                if (spec.hasCatalogVersion()) {
+                if (spec.hasCatalogVersion() || (spec.getPinned() && mayMissErasures())) {
                   bounded.setCatalogVersion(map.version());
                 }
                 ScanLayerRequest part = request(bounded.build(), some);
@@ -200,6 +206,14 @@ public final class LayerReader {
               };
           return spread(map, spec.getLayer(), spans, call, payers.get(), spec.getContent());
         });
+  }
+
+  /**
+   * A node that has long been away may not know that a fork is gone, with the versions that it
+   * held. Replicas then check the node's version of the catalog, which they do only for a scan.
+   */
+  boolean mayMissErasures() {
+    return catalog.ageMillis() > TRUSTED_CATALOG_MILLIS;
   }
 
   /** For those who ask a shard themselves. */

@@ -41,11 +41,7 @@ public final class ViewReader {
   private static final int IMAGE_ROOM_PER_SPAN = 4 << 10;
   private static final int IMAGE_ROOM_MAX = 1 << 20;
 
-  /** No node is given up sooner, and until then pruning waits for it. */
-  private static final long TRUSTED_CATALOG_MILLIS = 120_000;
-
   private final Lane lane;
-  private final Catalog catalog;
   private final Pacer pacer;
   private final LayerReader layers;
   private final InheritedCache cache;
@@ -60,11 +56,10 @@ public final class ViewReader {
       InheritedCache cache,
       HeapBudget heap,
       MirrorChecks mirrors) {
-    this.catalog = catalog;
     this.cache = cache;
     lane = router.lane();
     pacer = rpc.pacer();
-    layers = new LayerReader(router, heap, mirrors);
+    layers = new LayerReader(router, catalog, heap, mirrors);
     points = new PointReader(rpc, router);
     spare = new SpareReader(router.lane(), layers, heap);
   }
@@ -251,7 +246,7 @@ public final class ViewReader {
 
     @Override
     public Promise<PointAnswer> point(Layer layer, Span span, boolean liveOnly, int limit) {
-      return mayBePruned(layer)
+      return layer.pinned() && layers.mayMissErasures()
           ? Promise.of(PointAnswer.Refused.SCAN_INSTEAD)
           : points.read(layer, span, liveOnly, limit, deadline);
     }
@@ -283,27 +278,16 @@ public final class ViewReader {
     @Override
     public ScanQueue.Scan scan(Layer layer, List<Span> missing, int limit) {
       // What is asked for often is in the gateways' caches, so the replicas' rows would only miss.
-      ScanSpec.Builder spec = layer.spec(limit, content).setUncached(true);
-      if (mayBePruned(layer)) {
-        spec.setCatalogVersion(0);
-      }
+      ScanSpec spec = layer.spec(limit, content).setUncached(true).build();
       Router.Patience patience =
           !missing.getFirst().isWithinEntity() ? PATIENT : content ? HEDGED : POOLED;
-      return new ScanQueue.Scan(spec.build(), missing, patience);
+      return new ScanQueue.Scan(spec, missing, patience);
     }
 
     @Override
     public ScanQueue start(Iterator<ScanQueue.Scan> scans) {
       return new ScanQueue(layers, scans, depth, deadline);
     }
-  }
-
-  /**
-   * A node that has long been away may not know that a fork is gone, with the versions that it
-   * held. Replicas then check the node's version of the catalog, which they do only for a scan.
-   */
-  private boolean mayBePruned(Layer layer) {
-    return layer.pinned() && catalog.ageMillis() > TRUSTED_CATALOG_MILLIS;
   }
 
   private LayerFilters.Filter filterOf(Layer layer) {
