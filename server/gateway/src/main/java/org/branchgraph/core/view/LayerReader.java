@@ -1,6 +1,5 @@
 package org.branchgraph.core.view;
 
-import org.branchgraph.core.catalog.Catalog;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 import static org.branchgraph.core.shard.route.Router.Patience.IMPATIENT;
 import static org.branchgraph.core.shard.route.Router.Patience.PATIENT;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
