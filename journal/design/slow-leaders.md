@@ -44,7 +44,8 @@ The controller adopts the successor, and its own rule for a slowed lane is gone.
 A second seed on a later build gave 29, 17, 42 for `slow-disk`, and **127, 84, 240 for `limp`**. That lane was light and only just over 30%, so it handed over after 1.7 s, and the limits held from the seventh second. The lower bound for light lanes came from that.
 
 A third seed, on the last build and a busier machine, **missed the limits throughout**: its four calm periods had 27 to 61, 17 to 38 and 35 to 92. It gave 79, 45, 124 for `limp`, 58, 37, 85 for `packet-loss` and 95, 49, 159 for `slow-disk`.
-In a second `limp` (127, 75, 195) the leader did not hand over at all. Both of its followers had lately been struck, but the reason was not traced: a leader that finds no successor logs nothing.
+In a second `limp` (127, 75, 195) the leader did not hand over at all. A repeat with more logging points to the trial. On those shared cores a healthy follower was stalled for anything from 4 to 62% of its 50 ms, and each failed try doubles the wait for the next.
+There three limps gave 97, 62, 160; 33, 21, 47; and 29, 18, 41, with handovers after 0.7 to 1.2 s. A leader that finds no successor logs nothing, which it should.
 
 In the table, the strong p99 with a slow disk misses the limit; one of the three calm periods between the faults had 63 too. The handover itself is not free: over the whole period of `limp` the p99s were 354, 178 and 477, since the successor is cold.
 The benchmark's slow disk delays only syncs. A disk that is slow to read has not been tried.
