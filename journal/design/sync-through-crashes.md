@@ -111,4 +111,6 @@ About eleven of the twelve cores work. The read-back that went was small, and co
 
 - I expected the catalog's 2,600 changes and the publishing to matter. The chunks' bytes and the restarts do.
 - I expected the compressed log to save a quarter. It saved a third of the bytes and a tenth of the time.
+- The long wait for a busy leader first served merges too. It begins by asking who leads, and a rebase so waited 2 s behind a question about a stuck shard, which `StuckJobsTest` found. Only chunks wait so now.
+- A rewrite first claimed room on the disks by its compressed size. `MergeRoomTest` then saw a merge take the room that is left to commits, so it claims its plain size again.
 - A window that halved relative to the calls under way still closed, since the first calls of a burst enter among few. It halves relative to its own width at the time.

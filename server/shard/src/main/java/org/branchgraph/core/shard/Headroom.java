@@ -74,7 +74,7 @@ public final class Headroom {
         && ((rewrite.getPutsCount() > 0 && rewrite.getFreedBytes() == 0)
             || PackedPuts.areIn(rewrite)
             || adminCommand.getStaging().getWritesCount() > 0)) {
-      long bytes = (long) adminCommand.getSerializedSize() + PackedPuts.bytesSaved(adminCommand);
+      long bytes = adminCommand.getSerializedSize() + PackedPuts.bytesSaved(adminCommand);
       admit(log, bytes, claimOf(adminCommand));
     }
   }

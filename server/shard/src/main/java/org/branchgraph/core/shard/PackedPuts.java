@@ -76,10 +76,18 @@ public final class PackedPuts {
     return rewrite.hasCompressedPuts() || !rewrite.getPackedPuts().isEmpty();
   }
 
-  /** What the command grows by when it is applied. */
-  public static int bytesSaved(AdminCommand command) {
+  /** What the command would grow by if nothing in it were compressed. */
+  public static long bytesSaved(AdminCommand command) {
     CompressedPuts puts = command.getRewrite().getCompressedPuts();
-    return puts.getBytes() - puts.getFrame().size();
+    long saved = puts.getBytes() - puts.getFrame().size();
+    for (int i = 0; i < puts.getContentsCount(); i++) {
+      ByteString packed = puts.getContents(i);
+      if (!packed.isEmpty()) {
+        byte[] head = packed.substring(0, Integer.BYTES).toByteArray();
+        saved += PackedContent.contentBytes(head) - packed.size();
+      }
+    }
+    return saved;
   }
 
   /** Gives positions among which are the lowest and the highest. */

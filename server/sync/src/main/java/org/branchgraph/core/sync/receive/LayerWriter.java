@@ -63,19 +63,20 @@ public final class LayerWriter {
   public long put(List<Version> versions, Deadline deadline) {
     Page records = Pages.of(versions, ByteString.EMPTY);
     return shell.getPieceOf() == 0
-        ? put(records, deadline)
+        ? rewrite(records, this::packed, deadline)
         : rewrite(records, (rewrite, some) -> rewrite.addAllPuts(Pages.versions(some)), deadline);
   }
 
+  /** For a chunk. A copy sent to a leader that is merely busy would be logged and stored again. */
   long put(Page records, Deadline deadline) {
-    boolean compresses = ClusterVersion.isInForce(ClusterVersion.SINCE_0_6_0, router.map());
-    return rewrite(
-        records,
-        (rewrite, some) ->
-            compresses && some.bytes() >= COMPRESSED_BYTES_MIN
-                ? rewrite.setCompressedPuts(router.inBackground(() -> PackedPuts.compress(some)))
-                : rewrite.setPackedPuts(some.getRecords()),
-        deadline);
+    return rewrite(records, this::packed, true, deadline);
+  }
+
+  private Rewrite.Builder packed(Rewrite.Builder rewrite, Page records) {
+    return records.bytes() >= COMPRESSED_BYTES_MIN
+            && ClusterVersion.isInForce(ClusterVersion.SINCE_0_6_0, router.map())
+        ? rewrite.setCompressedPuts(router.inBackground(() -> PackedPuts.compress(records)))
+        : rewrite.setPackedPuts(records.getRecords());
   }
 
   /** A stamp that a replica with one of the keys has closed only if it has all that was put. */
@@ -133,14 +134,23 @@ public final class LayerWriter {
 
   private long rewrite(
       Page records, BiFunction<Rewrite.Builder, Page, Rewrite.Builder> fill, Deadline deadline) {
+    return rewrite(records, fill, false, deadline);
+  }
+
+  private long rewrite(
+      Page records,
+      BiFunction<Rewrite.Builder, Page, Rewrite.Builder> fill,
+      boolean patient,
+      Deadline deadline) {
     Function<Batch, Long> send =
         batch -> {
           AdminCommand adminCommand =
               AdminCommand.newBuilder().setRewrite(fill.apply(rewrite(), batch.records())).build();
-          // A copy sent to a leader that is merely busy would be logged and stored again.
-          return router
-              .slowLeaderCall(batch.shard(), ShardCalls.ADMIN_COMMAND, adminCommand, deadline)
-              .getClock();
+          ReplicaStatus status =
+              patient
+                  ? router.slowLeaderCall(batch.shard(), ShardCalls.ADMIN_COMMAND, adminCommand, deadline)
+                  : router.leaderCall(batch.shard(), ShardCalls.ADMIN_COMMAND, adminCommand, deadline);
+          return status.getClock();
         };
     try {
       return router
