@@ -148,8 +148,10 @@ public final class LayerWriter {
               AdminCommand.newBuilder().setRewrite(fill.apply(rewrite(), batch.records())).build();
           ReplicaStatus status =
               patient
-                  ? router.slowLeaderCall(batch.shard(), ShardCalls.ADMIN_COMMAND, adminCommand, deadline)
-                  : router.leaderCall(batch.shard(), ShardCalls.ADMIN_COMMAND, adminCommand, deadline);
+                  ? router.slowLeaderCall(
+                      batch.shard(), ShardCalls.ADMIN_COMMAND, adminCommand, deadline)
+                  : router.leaderCall(
+                      batch.shard(), ShardCalls.ADMIN_COMMAND, adminCommand, deadline);
           return status.getClock();
         };
     try {
