@@ -34,3 +34,4 @@
 | [undeleted-branch-loses-its-kept-stamp](undeleted-branch-loses-its-kept-stamp.md) | A branch that was undeleted after a revival lost its kept stamp |
 | [up-fails-in-quarantine](up-fails-in-quarantine.md) | `up` failed while `main` was quarantined |
 | [campaign-repeats-a-refused-change](campaign-repeats-a-refused-change.md) | The campaign's users repeated a change that a quarantine had refused |
+| [copy-set-aside-as-a-peer-returns](copy-set-aside-as-a-peer-returns.md) | A copy of the store was set aside just as the silent peer returned |

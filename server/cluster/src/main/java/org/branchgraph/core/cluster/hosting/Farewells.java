@@ -20,6 +20,9 @@ final class Farewells {
   private final Map<Integer, Promise<List<Member>>> latest = new HashMap<>();
   private final Map<Integer, List<Member>> silent = new HashMap<>();
 
+  /** How many more farewells must end before the silence counts as confirmed. */
+  private final Map<Integer, Integer> unconfirmed = new HashMap<>();
+
   Farewells(Lane lane, IntFunction<Site> sites, Runnable onNews) {
     this.lane = lane;
     this.sites = sites;
@@ -31,6 +34,7 @@ final class Farewells {
     Promise<List<Member>> farewell = latest.get(group);
     if (farewell != null && farewell.isDone()) {
       silent.put(group, farewell.await());
+      unconfirmed.computeIfPresent(group, (unused, left) -> Math.max(0, left - 1));
     }
     if (farewell == null || (farewell.isDone() && !farewell.await().isEmpty())) {
       Site site = sites.apply(group);
@@ -41,7 +45,13 @@ final class Farewells {
     return silent.get(group);
   }
 
+  /** Whether the silent voters are those of a farewell that began after this was first asked. */
+  boolean isSilenceConfirmed(int group) {
+    return unconfirmed.computeIfAbsent(group, unused -> 2) == 0;
+  }
+
   void forget(int group) {
+    unconfirmed.remove(group);
     latest.remove(group);
     silent.remove(group);
   }

@@ -64,9 +64,10 @@ final class ReplicaRemoval {
         destroy(tenancy);
       } else {
         waiting.add(tenancy);
+        // A voter's return is just what makes the controller send a shard here again.
         urgent |=
             silent.stream().noneMatch(voter -> Assignments.isRunning(view, row, voter))
-                || assignments.isInTheWay(view, tenancy);
+                || (assignments.isInTheWay(view, tenancy) && farewells.isSilenceConfirmed(tenancy.getGroup()));
       }
     }
     if (urgent) {
