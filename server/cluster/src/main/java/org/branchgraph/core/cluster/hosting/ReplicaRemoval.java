@@ -67,7 +67,8 @@ final class ReplicaRemoval {
         // A voter's return is just what makes the controller send a shard here again.
         urgent |=
             silent.stream().noneMatch(voter -> Assignments.isRunning(view, row, voter))
-                || (assignments.isInTheWay(view, tenancy) && farewells.isSilenceConfirmed(tenancy.getGroup()));
+                || (assignments.isInTheWay(view, tenancy)
+                    && farewells.isSilenceConfirmed(tenancy.getGroup()));
       }
     }
     if (urgent) {
