@@ -54,7 +54,8 @@ A quiet shard's successor has those 200 ms to wait. An election after 70 ms woul
 ## Calls
 
 - A node's late call starts the usual search for the leader. A follower that is asked probes, so the prompt needed no new message. The call is failed once another leader is confirmed, as its timeout would fail it.
-- At first only calls to the presumed leader were watched. One read in each freeze still took 717 to 778 ms. The likely cause was a read that chose the frozen node while no leader was known. Now any read leaves a replica that has answered nothing for 80 ms.
+- At first only calls to the presumed leader were watched. One read in each freeze still took 717 to 778 ms. The likely cause was a read that chose the frozen node while no leader was known. Now a read leaves a replica that has answered nothing for 80 ms.
+- Watching pooled reads too fed a jam. On seed 3 of `aMachineWithPackedLeadersFreezes`, a burst of hedges filled a machine's card of 8,000 packets a second, the late reads caused 500 questions a second, and the edit p99 was 215 ms. They are left to their hedges.
 - A decision waits up to 250 ms for an entry, and is lost with its leader. If that was the gateway too, readers waited 1,160 to 1,380 ms for the recovery, on 8 of 8 seeds. A new leader now settles the small prepares that it inherits at once.
 - Both clients ping after twice their usual answer time, and leave after as long again, 45 ms in all at least. Only calls that are cheap to repeat move. An open transaction outside `run` stays, since a stall of 50 ms would otherwise become an error.
 - Clients first stayed for 5 s after a node had reported a queue. A takeover often leaves one, so the next stall then took the old 0.8 s: 670 edits in one freeze. It is now 0.3 s.

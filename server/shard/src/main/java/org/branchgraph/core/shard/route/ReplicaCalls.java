@@ -177,7 +177,7 @@ final class ReplicaCalls {
       if (timed && mayHedge) {
         hedging.doneOrLate(reply).onDone(unused -> hedgeUnlessDone(peer, reply));
       } else {
-        overdue.watch(peer, shard, reply, false);
+        watch(peer, reply);
       }
       reply.onDone(
           done -> {
@@ -196,7 +196,14 @@ final class ReplicaCalls {
         hedging.noteHedge();
       }
       // The hedge may be refused, as by a follower that is behind.
-      overdue.watch(peer, shard, reply, false);
+      watch(peer, reply);
+    }
+
+    /** Pooled reads are many, and no replica refuses their hedges. Questions would add to a jam. */
+    private void watch(Peer peer, Promise<R> reply) {
+      if (patience != Patience.POOLED) {
+        overdue.watch(peer, shard, reply, false);
+      }
     }
 
     private void conclude(Peer peer, Promise<R> reply) {
