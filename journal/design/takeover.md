@@ -31,7 +31,7 @@ I had planned a fixed order with a delay for the second. It would have put that 
 
 | Trouble | What holds | In `TakeoverTest` |
 | --- | --- | --- |
-| A leader with a backlog | It answers probes before each turn, ahead of its queue | `SlowNodesTest`, and `ContainmentTest` at thrice the capacity, lose no leader. An earlier version failed the second once, for a reason that was not traced |
+| A leader with a backlog | It answers probes before each turn, ahead of its queue | `SlowNodesTest`, and `ContainmentTest` at thrice the capacity, mostly lose no leader. The second loses two or three on 2 of 8 seeds; whether to a probe or to a timeout was not traced |
 | A slow network | The patience is three times the upper quartile of 16 round trips. A late echo calls the candidate back | No election at 80 ms with jitter of 60 |
 | A follower's own stall | It waits in steps of 4 ms, each of which counts for 8 at most | None, also when both stall |
 | One broken link | The other follower refuses | None |
@@ -56,6 +56,7 @@ A quiet shard's successor has those 200 ms to wait. An election after 70 ms woul
 - A node's late call starts the usual search for the leader. A follower that is asked probes, so the prompt needed no new message. The call is failed once another leader is confirmed, as its timeout would fail it.
 - At first only calls to the presumed leader were watched. One read in each freeze still took 717 to 778 ms. The likely cause was a read that chose the frozen node while no leader was known. Now a read leaves a replica that has answered nothing for 80 ms.
 - Watching pooled reads too fed a jam. On seed 3 of `aMachineWithPackedLeadersFreezes`, a burst of hedges filled a machine's card of 8,000 packets a second, the late reads caused 500 questions a second, and the edit p99 was 215 ms. They are left to their hedges.
+  That seed still fails, with 75 ms in another period, so the test stays marked. The successor's machine leads three packed shards, at 75% of its cores and 70% of its card, and nothing moves one away. Before that change 7 of 8 seeds passed.
 - A decision waits up to 250 ms for an entry, and is lost with its leader. If that was the gateway too, readers waited 1,160 to 1,380 ms for the recovery, on 8 of 8 seeds. A new leader now settles the small prepares that it inherits at once.
 - Both clients ping after twice their usual answer time, and leave after as long again, 45 ms in all at least. Only calls that are cheap to repeat move. An open transaction outside `run` stays, since a stall of 50 ms would otherwise become an error.
 - Clients first stayed for 5 s after a node had reported a queue. A takeover often leaves one, so the next stall then took the old 0.8 s: 670 edits in one freeze. It is now 0.3 s.

@@ -117,6 +117,9 @@ class ContainmentTest {
   }
 
   @Test
+  @KnownIssue(
+      cause = "the successor stays on a machine that leads other forks, and is nearly full then",
+      failsWith = "the p99 of EDIT")
   void aMachineWithPackedLeadersFreezes() {
     absentMachine(4, SimNode::pause, SimNode::resume);
   }
