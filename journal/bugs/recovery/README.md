@@ -35,3 +35,4 @@
 | [up-fails-in-quarantine](up-fails-in-quarantine.md) | `up` failed while `main` was quarantined |
 | [campaign-repeats-a-refused-change](campaign-repeats-a-refused-change.md) | The campaign's users repeated a change that a quarantine had refused |
 | [copy-set-aside-as-a-peer-returns](copy-set-aside-as-a-peer-returns.md) | A copy of the store was set aside just as the silent peer returned |
+| [split-listed-before-a-follower-has-it](split-listed-before-a-follower-has-it.md) | A split was listed before a follower had applied it |

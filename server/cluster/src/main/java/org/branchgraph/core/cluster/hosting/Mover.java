@@ -1,5 +1,6 @@
 package org.branchgraph.core.cluster.hosting;
 
+import org.branchgraph.core.shard.StatusRequest;
 import static org.branchgraph.core.runtime.Done.DONE;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
@@ -52,6 +53,11 @@ public final class Mover {
       new Method<>("cluster.will-lead", Empty.parser(), Willingness.parser());
 
   private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
+
+  /** The child serves nobody meanwhile. */
+  private static final long BIRTH_MILLIS = 50;
+
+  private static final long BIRTH_POLL_MILLIS = 2;
   private static final long PERIOD_MILLIS = 500;
   private static final long ALL_PERIOD_MILLIS = 10_000;
   private static final long STEP_MILLIS = 5000;
@@ -262,6 +268,26 @@ public final class Mover {
         .call(site.rpc().self(), group.getId(), ShardCalls.ADMIN_COMMAND, adminCommand, deadline)
         .await();
     LOG.info("Split shard {} off shard {}", change.getChild(), group.getId());
+    awaitBirths(group, split.getChild());
+  }
+
+  /**
+   * Once the catalog lists the child, a replica that has not applied the split cannot be revived.
+   * So the followers get a moment for that first.
+   */
+  private void awaitBirths(Shard parent, Shard child) {
+    Deadline patience = lane.deadline(BIRTH_MILLIS);
+    StatusRequest question = StatusRequest.getDefaultInstance();
+    for (Member member : parent.getMembersList()) {
+      while (!patience.passed()) {
+        var status =
+            site.rpc().call(member.getNode(), parent.getId(), ShardCalls.STATUS, question, patience);
+        if (status.settle() != null || status.await().getShard().getTo() <= child.getFrom()) {
+          break;
+        }
+        lane.sleep(BIRTH_POLL_MILLIS);
+      }
+    }
   }
 
   /** A child serves nothing until its members have flushed, so leave them little to flush. */
