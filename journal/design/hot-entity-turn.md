@@ -45,5 +45,7 @@ Weak writes take most of that back. They wait for the decision, go before the ne
 
 ## Tests
 
+The early read first covered adds too, and [gave a wrong answer](../bugs/transactions/repeated-decision-hides-an-add.md) that these tests could not see, since they only set.
+
 `HotEntityTurnTest` compares everything that a transaction read with a later read at the same stamp, under faults. It caught both planted bugs that change an answer: no overlay, and the prepare's stamp in place of the commit's.
 Those tests were first written over the five of `HotEntityTest`, so this change landed without them. They were restored.

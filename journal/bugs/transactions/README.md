@@ -37,3 +37,4 @@
 | [weak-scan-of-a-wide-branch-in-a-partition](weak-scan-of-a-wide-branch-in-a-partition.md) | A cut-off node refused every weak scan of a wide branch |
 | [weak-snapshot-moves-back](weak-snapshot-moves-back.md) | A weak snapshot moved back after the client had been told it |
 | [weak-transaction-fails-in-a-split](weak-transaction-fails-in-a-split.md) | A weak transaction outside `run` fails throughout a split |
+| [repeated-decision-hides-an-add](repeated-decision-hides-an-add.md) | A repeated decision hid an add from a strong read |

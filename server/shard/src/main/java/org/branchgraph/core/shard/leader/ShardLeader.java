@@ -407,11 +407,14 @@ public final class ShardLeader {
 
   private Promise<Done> logDecision(Prepares.Undecided prepare, Decision decision) {
     CommitRequest request = prepare.prepared().getRequest();
+    // Only the first decision is applied. The sums of adds are left to that, too.
     if (decision.getStamp() != 0
+        && prepare.hold().guardsReads()
         && request.getStage() == 0
+        && request.getOperationsCount() == 0
         && request.getSerializedSize() <= DECIDED_BYTES_MAX) {
       prepare.hold().decidedWrites =
-          Writes.commitOf(request, decision.getStamp(), decision.getSumsList());
+          Writes.commitOf(request, decision.getStamp(), List.of());
     }
     prepare.hold().decide();
     return proposer.appendDecision(
