@@ -1,6 +1,5 @@
 package org.branchgraph.core.cluster.hosting;
 
-import org.branchgraph.core.shard.StatusRequest;
 import static org.branchgraph.core.runtime.Done.DONE;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
@@ -39,6 +38,7 @@ import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.AdminCommand;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.Split;
+import org.branchgraph.core.shard.StatusRequest;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -281,7 +281,8 @@ public final class Mover {
     for (Member member : parent.getMembersList()) {
       while (!patience.passed()) {
         var status =
-            site.rpc().call(member.getNode(), parent.getId(), ShardCalls.STATUS, question, patience);
+            site.rpc()
+                .call(member.getNode(), parent.getId(), ShardCalls.STATUS, question, patience);
         if (status.settle() != null || status.await().getShard().getTo() <= child.getFrom()) {
           break;
         }

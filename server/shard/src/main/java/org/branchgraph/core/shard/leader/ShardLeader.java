@@ -413,8 +413,7 @@ public final class ShardLeader {
         && request.getStage() == 0
         && request.getOperationsCount() == 0
         && request.getSerializedSize() <= DECIDED_BYTES_MAX) {
-      prepare.hold().decidedWrites =
-          Writes.commitOf(request, decision.getStamp(), List.of());
+      prepare.hold().decidedWrites = Writes.commitOf(request, decision.getStamp(), List.of());
     }
     prepare.hold().decide();
     return proposer.appendDecision(
