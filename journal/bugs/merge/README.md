@@ -4,6 +4,7 @@
 | --- | --- |
 | [additions-that-share-a-key](additions-that-share-a-key.md) | A preference dropped an addition that only shared a key |
 | [adopted-link-resists-removal](adopted-link-resists-removal.md) | An adopted link resisted its removal in a merge |
+| [base-erased-under-a-merge](base-erased-under-a-merge.md) | A merge whose base was erased under it said that "the branch was deleted" |
 | [base-of-a-third-branch-is-not-synced](base-of-a-third-branch-is-not-synced.md) | Merges on a partner were refused for want of a third branch's snapshot |
 | [busy-record-stops-merge-and-check](busy-record-stops-merge-and-check.md) | One often-written prop stopped merges and `check` |
 | [collected-link-hides-conflict](collected-link-hides-conflict.md) | A change to a collected link was dropped without a conflict |

@@ -18,6 +18,7 @@ import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.compare.ChangePage;
@@ -195,8 +196,8 @@ final class Merge {
     ShardMarker.checkAncestors(catalog, clock, router, source, deadline.get());
     ShardMarker.checkAncestors(catalog, clock, router, into, deadline.get());
     Ancestry ancestry = new Ancestry(catalog, router, views, reader, deadline);
-    MergeBase search =
-        MergeBase.between(ancestry, source, into, target, () -> catalog.refresh(deadline.get()));
+    Supplier<CatalogView> fresh = () -> catalog.refresh(deadline.get());
+    MergeBase search = MergeBase.between(ancestry, source, into, target, fresh);
     Map<GlobalBranch, Long> offered = search.offered();
     Map<GlobalBranch, Long> held = search.held();
     offered.keySet().forEach(branch -> outcome.keep(Markers.key(branch)));
@@ -208,7 +209,8 @@ final class Merge {
                     source, MergeSide.of(reader, source, deadline), offered.keySet()),
                 ancestry.lastMerge(into, target, offered.keySet()))
             : 0;
-    Edits edits = compare(source, bases, exchangedUntil, fibers, outcome);
+    Edits edits =
+        search.reading(fresh, () -> compare(source, bases, exchangedUntil, fibers, outcome));
     // Commits that cancel out count too, since another branch may have taken only the first.
     sourceHasCommits = sourceHasCommits || (isWanted() && ancestry.addsCommits(source, held));
     requireRetained(bases);

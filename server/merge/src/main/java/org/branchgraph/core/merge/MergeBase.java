@@ -258,6 +258,27 @@ final class MergeBase {
         || stored.holds(stretch.branch(), stretch.since());
   }
 
+  /** Runs work on the bases that were found, of which one may be erased meanwhile. */
+  <T> T reading(Supplier<CatalogView> freshCatalog, Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (Failure failure) {
+      if (failure.kind() != EXPIRED) {
+        throw failure;
+      }
+      StoredSnapshots now = new StoredSnapshots(freshCatalog.get(), source, damaged.layers());
+      for (GlobalSnapshot base : candidates) {
+        if (stored.view(base).filter(read -> now.views(base).noneMatch(read::equals)).isPresent()) {
+          throw now.view(base).isEmpty()
+              ? missing(base)
+              : Failure.Kind.UNAVAILABLE.because(
+                  "the copy of the base that this merge was reading has been erased; try again");
+        }
+      }
+      throw failure;
+    }
+  }
+
   private View view(GlobalSnapshot base) {
     return stored.view(base).orElseThrow(() -> missing(base));
   }
