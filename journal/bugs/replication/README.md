@@ -17,3 +17,4 @@
 | [two-voters-in-a-move](two-voters-in-a-move.md) | One lost disk stopped a shard that was being moved |
 | [unknown-upkeep-skipped](unknown-upkeep-skipped.md) | A replica skipped an admin command that it did not know |
 | [some-shards-elect-late-after-a-freeze](some-shards-elect-late-after-a-freeze.md) | Some shards elect a leader late after a machine freezes (open) |
+| [read-keeps-a-shard-from-resting](read-keeps-a-shard-from-resting.md) | One read could keep a shard from going back to rest |

@@ -59,6 +59,10 @@ public final class Proposer {
   /** The longest that a decision waits for an entry to ride with. The log wakes then anyway. */
   private static final long RIDE_MILLIS = 250;
 
+
+  /** From a last entry until the group rests. A read above the ceiling meanwhile would wake it. */
+  private static final long QUIESCING_MILLIS = RIDE_MILLIS + 250;
+
   /** Longer than the gaps in a stream of forks. */
   private static final long PROMISING_NANOS = 4_000_000_000L;
 
@@ -522,7 +526,8 @@ public final class Proposer {
     // A stamp of its own, so that no two entries share a key in the journal.
     long closed = issue(0);
     long now = wall.now();
-    ceiling = Math.max(ceiling, Math.max(now, closed) + nextCeilingLead());
+    long lead = nextCeilingLead() + (open.getMayRest() ? QUIESCING_MILLIS * Stamps.MILLISECOND : 0);
+    ceiling = Math.max(ceiling, Math.max(now, closed) + lead);
     ceilingWithdrawn |= yields > 0;
     lastMayQuiesce = open.getMayRest();
     open.setMayRest(lastMayQuiesce || (yields == 0 && lane.nanos() - promisingUntilNanos < 0));
