@@ -59,7 +59,6 @@ public final class Proposer {
   /** The longest that a decision waits for an entry to ride with. The log wakes then anyway. */
   private static final long RIDE_MILLIS = 250;
 
-
   /** From a last entry until the group rests. A read above the ceiling meanwhile would wake it. */
   private static final long QUIESCING_MILLIS = RIDE_MILLIS + 250;
 
