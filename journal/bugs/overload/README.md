@@ -54,6 +54,7 @@
 | [tiny-values-exhaust-heap](tiny-values-exhaust-heap.md) | A list of millions of empty maps ended every node |
 | [walk-with-limit-stalls-a-node](walk-with-limit-stalls-a-node.md) | A traversal with a limit stalled its node for 20 s |
 | [watch-decodes-what-it-drops](watch-decodes-what-it-drops.md) | A watch over appends to a long series stalled the cluster |
+| [watch-fetches-what-it-drops](watch-fetches-what-it-drops.md) | A watch made room for large records that it would drop |
 | [wide-commit-stops-writes](wide-commit-stops-writes.md) | A wide commit stopped all writes when its gateway died |
 | [wrong-estimate-ends-a-node](wrong-estimate-ends-a-node.md) | Any wrong estimate of memory ended a node |
 | [hot-shards-pass-from-machine-to-machine](hot-shards-pass-from-machine-to-machine.md) | Hot shards pass from one overloaded machine to the next; they still settle too slowly (open) |

@@ -337,6 +337,7 @@ public final class LayerReader {
           return reply;
         }
         bytes = reply.roomNeeded();
+        account.admitRecord(bytes);
         long before = Math.min(bytes, ROOM_ON_ONE_SHARD);
         account.cover(weight + Pages.COPIES * (before + bytes), deadline);
       }

@@ -98,15 +98,17 @@ public final class Difference {
   }
 
   /**
-   * As {@link #at}, but null once it has read over so many bytes, which it then does not decode.
+   * As {@link #at}, but null once it has read over so many bytes, which it then does not decode. A
+   * record that alone is larger is not fetched, so the deadline's account must be this call's own.
    */
   public @Nullable Slice ifSmallAt(List<ByteString> keys, int bytesMax, Deadline deadline) {
     bytesLeft = bytesMax;
+    deadline.account().limitRecords(bytesMax);
     try {
       Slice slice = at(keys, deadline);
       return slice.resume().isEmpty() ? slice : null;
     } catch (Failure failure) {
-      if (bytesLeft >= 0) {
+      if (bytesLeft >= 0 && !deadline.account().hasDeclinedRecord()) {
         throw failure;
       }
       return null;

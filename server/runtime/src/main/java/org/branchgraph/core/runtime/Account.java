@@ -53,6 +53,8 @@ public final class Account implements AutoCloseable {
   private long covered;
   private boolean closed;
   private boolean refused;
+  private int recordBytesMax = Integer.MAX_VALUE;
+  private boolean declinedRecord;
 
   Account(HeapBudget budget, @Nullable Account transaction, WithoutRoom withoutRoom) {
     this.withoutRoom = withoutRoom;
@@ -244,6 +246,25 @@ public final class Account implements AutoCloseable {
         deadline.backOff(tries, failure);
       }
     }
+  }
+
+  /** For work that would drop a larger record: its reads then fail rather than fetch one. */
+  public void limitRecords(int bytesMax) {
+    if (isMetered()) {
+      recordBytesMax = bytesMax;
+    }
+  }
+
+  /** Call it before making room for one large record. Throws if that is over the limit. */
+  public void admitRecord(int bytes) {
+    if (bytes > recordBytesMax) {
+      declinedRecord = true;
+      throw INVALID_ARGUMENT.because("a record is larger than was asked for");
+    }
+  }
+
+  public boolean hasDeclinedRecord() {
+    return declinedRecord;
   }
 
   /** As {@link #cover}, but says whether there was room at once. */
