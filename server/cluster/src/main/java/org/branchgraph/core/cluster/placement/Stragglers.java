@@ -110,9 +110,12 @@ final class Stragglers {
   private void suspectSelf(Census census, Plan plan) {
     Census.Group catalog = Invariants.present(census.group(CatalogMachine.GROUP), "the catalog");
     Seat self = plan.sender(catalog);
+    // Its neighbours' messages do not leave the machine, so they are prompt even if that is late.
+    boolean oneMachine = plan.working().stream().allMatch(seat -> seat.machine.equals(self.machine));
     OptionalLong travel =
         plan.working().stream()
-            .filter(seat -> !seat.equals(self) && !seat.node.getSlow())
+            .filter(seat -> oneMachine ? !seat.equals(self) : !seat.machine.equals(self.machine))
+            .filter(seat -> !seat.node.getSlow())
             .mapToLong(seat -> reportOf(census, seat).getTravelMillis())
             .min();
     if (travel.isPresent()) {
