@@ -111,7 +111,8 @@ final class Stragglers {
     Census.Group catalog = Invariants.present(census.group(CatalogMachine.GROUP), "the catalog");
     Seat self = plan.sender(catalog);
     // Its neighbours' messages do not leave the machine, so they are prompt even if that is late.
-    boolean oneMachine = plan.working().stream().allMatch(seat -> seat.machine.equals(self.machine));
+    boolean oneMachine =
+        plan.working().stream().allMatch(seat -> seat.machine.equals(self.machine));
     OptionalLong travel =
         plan.working().stream()
             .filter(seat -> oneMachine ? !seat.equals(self) : !seat.machine.equals(self.machine))
