@@ -33,7 +33,7 @@ Before the change of inlining, the optimizing compiler had 42% of the simulation
 
 ## What is left
 
-- Starting nodes. Their main threads and first compiler take about 28% of the real clusters' time, which is mostly the loading of classes. An archive of classes would also shorten a restart in production.
+- Starting nodes took about 28% of the real clusters' time. They now start from [the archive of classes](start-up.md#nodes-too), which saves a third of that. The first full run with it took 1,155 s beside other work, against 1,381 s alone before.
 - A few classes are too long for one JVM: `CampaignTest`, `ContainmentTest`, `MergeTwinsTest`, `HotForksTest`, `HotEntityTest` and `ExtremeJobsTest`. They must be divided before more cores help.
 - Many tests of `tools/cli` start a cluster of their own without injecting a fault.
 - The simulation's profile is flat. Its largest item, the checks of the consensus, takes 8%.

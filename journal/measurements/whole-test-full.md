@@ -69,3 +69,69 @@ Takeover, handovers by slow leaders and placement by stolen time all react to ma
 | The sync of 5 million records through crashes | 139 s in the first, on half the cores | 40 s |
 
 So the start and the faults are far better, and the calm tail and the cost are not. Handovers did not run away: 54 by slow leaders in all. `torture` is as large here as at full size, so it weighs ten times as much. Its verdict had not come when the machines were given back.
+
+## The second run: with takeover, prepared images and the new sync
+
+What do the changes gain at full size, and where is the bottleneck now? ce806c46 ran on the same numbers of machines, but the partner's had 8 cores. The night took 360 s, and the run 347 core-hours.
+
+**It ran to its end, with all checks and 2,601 digests right, and still missed every limit but one.** These machines were quieter: their hypervisors withheld 45 cores, against 120. So part of every gain below is theirs.
+That build also had [a wrong answer](../bugs/transactions/repeated-decision-hides-an-add.md) for a strong read after an `add`, which the benchmark does not use.
+
+| Phase | Took | The limit, as above | Half; nine tenths; the last finished | Computing; network; disk; stolen; idle, % | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| Founding | 52 s | 9 s, with the archive of classes | Hosts: all within 3 s | Not sampled | All wait for the last host to start, and for the catalog |
+| Loading entities | 129 s | 9 s | Generators: 102; 109; 129 s | 21; 16; 1; 5; 58 | A slower machine: the last generator lost 1.2 cores |
+| Loading links | 40 s | Within those | Generators: 33; 36; 40 s | 24; 7; 0; 4; 65 | |
+| `branch prepare` | 105 s | About 25 s: 20 core-seconds of compiling on each node | All at the warm-up's limit of 90 s | 89; 1; 0; 3; 7 | More work: the scratch clusters cost twice what the compilers do |
+| The night's first 40 s | 892,000 refused | None | | 21; 18; 1; 5; 55 | The generators: see below |
+| Seconds 40 to 130, with a sweep | 178 cores | 29 to 51 | Edits: median 20 to 24 ms, slowest 1% 0.3 to 1.4 s | 22; 15; 1; 5; 56 | A few generators, and leaders on robbed machines |
+| The faults, 35 s | 47,800 refused | None, with a majority on the clients' side | Edits: 26 to 36 ms; 1.2 to 2.1 s | 24; 14; 1; 7; 53 | Not traced. Shards with two replicas behind the cut cannot commit |
+| Seconds 240 to 355 | 148 cores | 29 to 51 | Edits: 20 to 29 ms; mostly 2.1 s | 18; 16; 1; 5; 59 | One slower generator |
+| The pass that removed the garbage | 256 s | 13 s, and about 10 for its 400,000 deletions | | Within the night's | It waited by choice: the pacer held its deletions to 2,000 a second. Its trace took 29 s, against 118 |
+| The sync, through 36 crashes | 108 s | 16 s, on 96 cores | Records: 64; 95; 108 s | The partner: 50 busy; 1; 2; 47 | Faults: 400,000 a second during the crashes, and 800,000 after them until the queues ran dry |
+
+| The verdict | 0.5.0 | Now | Limit |
+| --- | --- | --- | --- |
+| Cores | 188 | 173 | 100 |
+| p99 outside the faults, s | 3.5, 3.4, 4.7 | 2.1, 2.1, 2.5 | 0.05 |
+| Refused outside the faults | 5.6% | 1.0% | 0.01% |
+| From the heal until nothing is refused | Never | At once | 10 s |
+| From the heal until all limits hold | Never | Never | 10 s |
+| The longest that a branch could not commit, s | 8.3 | 2.4 | |
+| The pass with a killed worker | 135 s | Not tried: no mark ran while the script waited for one | 30 s |
+| Garbage removed within the night | None | 93% | Some |
+| The sync | 8% in 112 s | All in 108 s | 100 s |
+| `torture` | Failed | No verdict: it still merged 440 s after it began | |
+
+### The generators now set the p99
+
+A p99 of just over 2 s is the generator's own bound on starting an operation late. Their machines were 75 to 90% busy, half of it in the virtual network, against 55% in the first run. The clients themselves took 252 µs a commit, against 225.
+The forks are dealt out by number and not by load, so one generator had 19,000 commits a second and another 2,900. Each generator also printed every tenth second's p99:
+
+| Seconds | The median generator's p99s, ms | Samples with an edit p99 within 50 ms | Refusals in those samples |
+| --- | --- | --- | --- |
+| 0 | 1,680, 1,594, 2,093 | 0 of 32 | On many. Their JVMs are cold, and all their machines were full |
+| 20 and 30 | 131, 79, 261 | 0 of 64 | 13 |
+| 40 to 140 | 124, 81, 239 | 12 of 352 | 0 |
+| 260 to 350 | 98, 65, 168 | 24 of 320 | 25,000, of which 23,300 on one generator that lost 1.9 of its 4 cores |
+
+So the store's own p99 is probably near 100, 65 and 170 ms or below, and the verdict's 2 s is the test rig's. I have not shown that by a run with enough generators. I sized them by the first run, in which the store was too slow to keep them busy.
+
+### What stands in the way
+
+1. **The rig.** It needs twice the generators, forks dealt out by their load, generators whose code is warm before the night, and a loader that moves a slow generator's share to others. `torture` must end its merges with `main` in time, and the worker's death must wait for a mark.
+2. **The cost has not fallen.** In the last 100 s it was 139 cores, against 144 in the first run's calm minute.
+
+   | Role | Nodes | Cores | In the first run |
+   | --- | --- | --- | --- |
+   | Leads forks | 185 | 63 | 85 nodes, 53 |
+   | Follows them | 218 | 29 | 116, 19 |
+   | Holds an image | 56 | 11 | 54, 13 |
+   | Only holds `main` | 541 | 37 | 744, 59 |
+
+   Half the packing doubled the leaders and followers, which pay by the beat and not by the commit, and it took all that the quiet nodes saved. With takeover, the old packing may do again; that needs two runs in turn.
+   A node that only holds `main` still takes 0.06 of a core for 4 commits a second. Fewer, fuller wake-ups are the only lever that has been found: a lane's wake-up costs 200 µs or more, nearly whatever it does.
+3. **The median is five times its floor**, 21 ms against 4. Half of the machines' time is idle, and lanes wait for a core for a quarter to two thirds of the time that they run.
+4. **Leaders still move too much.** There were 7,480 changes of leader in the night, 5,255 of them asked for by the controller, and 282 handovers by slow leaders. Whether those help or harm has not been measured.
+5. **The pacer is too meek for a sweep** on these machines, since lanes always wait a little for a core.
+6. **The sync lacks 8%.** Its first 10 s moved under a million records. It also ran beside a needless scan: the 2,600 forks of an empty snapshot had all of `main` read for an image of one entity, for 116 s.
