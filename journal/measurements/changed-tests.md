@@ -701,13 +701,22 @@ The verdicts are those of a model that wrote none of these changes. That on `Rou
 | The campaign's clients | Once its operator has declared a node lost, they take a quarantine for `Unavailable` | Too wide. From the first declaration on, the operator accepts every quarantine, so a false one after a later power cut would pass |
 
 The reader made one change of its own: `UnlistedSplitTest` asks a fixed node for its split, since a new case keeps another node from the catalog.
+
+## For release 0.6.0
+
+A model that wrote none of these changes read them all.
+
+| Test | What changed, and why |
+| --- | --- |
 | `BatchingTest`, the test of a patient read | Reads are [no longer held](../design/short-waits.md). In the same scene it now demands that one takes at most 1 ms more than a waiting client's, also while the disks are stuck |
-| `BackPressureTest`, the test that upkeep takes a quarter of a busy store's time | Deleted with that rule. The [pacer](../design/pacer.md) sets the share now, and `PacerTest` checks it |
+| `BackPressureTest`, the test that upkeep takes a quarter of a busy store's time | Deleted with that rule. The [pacer](../design/pacer.md) sets the share now, and `PacerTest` checks only the pacer. **Weaker:** the store's own yielding has no test |
 | `CopiesWithoutRoomTest.aNodeStartsThoughItHasNoRoomToFinishLoadingACopy` | The old case runs unchanged at cluster version 3. A second demands that a copy which came [as a parcel](../design/content-packs.md) is kept, since it needs no more room |
 | `FullDiskTest.aCommitLargerThanTheRoomThatIsLeftIsRefused` | Its MiB of content is random, where it was zeros. Those are now compressed before the log, and fit |
-| `ScrubTest`, `CollectionTest`, `ContentSizesTest`, `OldStoreTest`, `DataFolderTest` | They name `.pack` for `.blob`, a table by its new number, and format 7 as the unknown one. `ScrubberTest` runs on both kinds of file |
-| `EntityImageTest.whenAllHoldersAreLateFewReadsGoToTheShards` | It compared calls to shards with calls to holders, which carry more reads. It now demands that the shards get under a fifth of the reads | Stricter: the code that it had passed on 39 of 40 seeds failed it on 28, and was [changed](../design/image-before-the-night.md#late-holders) |
+| `ScrubTest`, `CollectionTest`, `ContentSizesTest`, `OldStoreTest`, `DataFolderTest` | They name `.pack` for `.blob`, a table by its new number, and format 7 as the unknown one. `ScrubberTest` runs on both kinds of file. **Weaker:** no test mends a damaged `.blob` any more, which an upgraded store may hold |
+| `EntityImageTest.whenAllHoldersAreLateFewReadsGoToTheShards` | It compared calls to shards with calls to holders, which carry more reads. It now demands that the shards get under a fifth of the reads. Stricter: the code that it had passed on 39 of 40 seeds failed it on 28, and was [changed](../design/image-before-the-night.md#late-holders) |
 | `PackingTest` | A lane has [24 places](../design/slow-leaders.md) for new forks, not 48. The counts of forks and lanes follow from that, and are as tight as before |
 | `HotForksTest` | Still marked, for [another cause](../bugs/overload/hot-shards-pass-from-machine-to-machine.md). It plays three seeds, since some pass |
-| `torture --disconnected`, the stamp of a pipelined strong transaction | It may be withheld, as the guarantees allow beside a silent shard. One that is shown is judged as before, and without that option nothing has changed |
+| `torture --disconnected`, the stamp of a pipelined strong transaction | It may be withheld, as the guarantees allow beside a silent shard. One that is shown is judged as before, and without that option nothing has changed. **Weaker:** withholding passes there even when no shard is silent |
 | `DeadNodeTest.withoutASilentMachine…` | Stricter: the node that comes back is now kept from the catalog while it reads |
+| `ContainmentTest.aMachineWithPackedLeadersFreezes` | Marked anew, for a jam on the successor's machine. The same seed has missed the edit p99 and, after later fixes, the strong one instead, so the mark was moved to that. It excuses any strong p99, also after the return. The checks of the slowest edit, which it was marked for before, now come first and count |
+| `CarrierTest` | Its command has a worker for each partner node, where it had four. **Weaker** in the case with crashes, which has three; its assertions are unchanged |

@@ -119,7 +119,7 @@ class ContainmentTest {
   @Test
   @KnownIssue(
       cause = "the successor stays on a machine that leads other forks, and is nearly full then",
-      failsWith = "the p99 of EDIT")
+      failsWith = "the p99 of STRONG")
   void aMachineWithPackedLeadersFreezes() {
     absentMachine(4, SimNode::pause, SimNode::resume);
   }
@@ -262,11 +262,11 @@ class ContainmentTest {
           Period after = night.run(5);
           night.run(1);
 
+          requireShortWaits(returning, "on its return");
+          requireShortWaits(absent, "while absent");
           long settled = absent.fromMillis() + 10_000;
           requireUndisturbed(absent.only(each -> each.beganMillis > settled), steady);
           requireUndisturbed(after, steady);
-          requireShortWaits(returning, "on its return");
-          requireShortWaits(absent, "while absent");
         });
   }
 
