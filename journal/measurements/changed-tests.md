@@ -720,3 +720,4 @@ A model that wrote none of these changes read them all.
 | `DeadNodeTest.withoutASilentMachine…` | Stricter: the node that comes back is now kept from the catalog while it reads |
 | `ContainmentTest.aMachineWithPackedLeadersFreezes` | Marked anew, for a jam on the successor's machine. The same seed has missed the edit p99 and, after later fixes, the strong one instead, so the mark was moved to that. It excuses any strong p99, also after the return. The checks of the slowest edit, which it was marked for before, now come first and count |
 | `CarrierTest` | Its command has a worker for each partner node, where it had four. **Weaker** in the case with crashes, which has three; its assertions are unchanged |
+| The campaign's studies | After a quarantine, a study may end at [one new refusal](../bugs/merge/older-base-hides-a-conflict.md). Any other error still fails the run, and the judge is unchanged |

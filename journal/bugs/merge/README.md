@@ -38,6 +38,7 @@
 | [merge-waits-for-dead-opposite](merge-waits-for-dead-opposite.md) | A merge waited minutes behind an opposite one whose node had died |
 | [merge-without-room](merge-without-room.md) | A large merge without room held its target for good |
 | [old-backup-of-a-fork-loses-collected](old-backup-of-a-fork-loses-collected.md) | What a fork had collected since an old backup passed for deleted |
+| [older-base-hides-a-conflict](older-base-hides-a-conflict.md) | After an accepted quarantine, a merge took an older base in silence |
 | [partial-merge-passes-for-deletion](partial-merge-passes-for-deletion.md) | What a revival lost of a merge passed for deleted |
 | [pick-keeps-no-remains](pick-keeps-no-remains.md) | Merges did not see what a pick had brought, once it was collected |
 | [preference-removes-link-and-replacement](preference-removes-link-and-replacement.md) | A preference removed a link together with its replacement |

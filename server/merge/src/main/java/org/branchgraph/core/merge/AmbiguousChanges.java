@@ -1,5 +1,7 @@
 package org.branchgraph.core.merge;
 
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,7 +18,7 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 
 /**
- * What a merge from the fork point cannot judge. If a value went from one side to the other and was
+ * What a merge from too old a base cannot judge. If a value went from one side to the other and was
  * put back there, that side looks as if it had never changed.
  *
  * @param source as it is stored, and so is the target
@@ -42,6 +44,17 @@ record AmbiguousChanges(MergeSide source, MergeSide target, long forkedAt, long 
     differences.links().stream()
         .filter(each -> inDoubt.test(each.key()))
         .forEach(conflicts::unsure);
+  }
+
+  /** For a merge that has set a marker aside, and whose caller has not chosen that base. */
+  void requireNone(Difference.Slice differences) {
+    Conflicts doubts = new Conflicts();
+    list(differences, doubts);
+    if (doubts.any()) {
+      throw EXPIRED.because(
+          "the base of this merge is not known: a revival may have lost part of the last merge, and both sides have written '%s'%s"
+              .formatted(doubts.result().getConflicts(0).getId(), MergeBase.WAY_OUT));
+    }
   }
 
   /** The oldest of the side's stamps since the fork, by the key of the link or entity's header. */

@@ -25,9 +25,13 @@ import org.branchgraph.core.view.View;
  * as the base, what was lost of it would pass for deleted.
  */
 final class DamagedMarkers {
+  /** The marker of a snapshot, which the layer got at that stamp. */
+  record SetAside(GlobalSnapshot merged, int layer, long stamp) {}
+
   private final Catalog catalog;
   private final Function<View, MergeSide> sides;
   private final Set<GlobalSnapshot> withoutEarlier = new LinkedHashSet<>();
+  private final Set<SetAside> setAside = new LinkedHashSet<>();
 
   DamagedMarkers(Catalog catalog, Function<View, MergeSide> sides) {
     this.catalog = catalog;
@@ -39,6 +43,11 @@ final class DamagedMarkers {
    */
   Set<GlobalSnapshot> withoutEarlier() {
     return withoutEarlier;
+  }
+
+  /** All doubtful markers met so far. */
+  Set<SetAside> setAside() {
+    return setAside;
   }
 
   /** The view's markers, with those from before the damage in place of the doubtful ones. */
@@ -57,6 +66,10 @@ final class DamagedMarkers {
                         Math.max(kept, branch.getRebasedAt()) < marker.getStamp()
                             && marker.getStamp() <= Math.min(until, layer.stamp());
                 List<Version> doubtful = trusted.stream().filter(inStretch).toList();
+                for (Version marker : doubtful) {
+                  setAside.add(
+                      new SetAside(Markers.read(marker, descents), layer.id(), marker.getStamp()));
+                }
                 if (trusted.removeIf(inStretch)) {
                   trusted.addAll(earlier(branch, kept, doubtful));
                 }

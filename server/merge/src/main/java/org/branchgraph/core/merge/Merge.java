@@ -202,15 +202,13 @@ final class Merge {
     Map<GlobalBranch, Long> held = search.held();
     offered.keySet().forEach(branch -> outcome.keep(Markers.key(branch)));
     List<View> bases = search.find(request);
-    long exchangedUntil =
-        request.getFromForkPoint()
-            ? Math.max(
-                ancestry.lastMerge(
-                    source, MergeSide.of(reader, source, deadline), offered.keySet()),
-                ancestry.lastMerge(into, target, offered.keySet()))
-            : 0;
+    long exchangedUntil = request.getFromForkPoint() ? search.lastExchange(target) : 0;
     Edits edits =
         search.reading(fresh, () -> compare(source, bases, exchangedUntil, fibers, outcome));
+    if (!request.getFromForkPoint() && search.mayBeTooOld(bases)) {
+      long partedAt = ancestry.partedAt(List.of(source, into));
+      forEachDifference(source, doubts(source, partedAt, 0)::requireNone);
+    }
     // Commits that cancel out count too, since another branch may have taken only the first.
     sourceHasCommits = sourceHasCommits || (isWanted() && ancestry.addsCommits(source, held));
     requireRetained(bases);
@@ -501,15 +499,18 @@ final class Merge {
 
   private void listDoubts(View source, View forkPoint, long exchangedUntil, Picks picks) {
     if (!forkPoint.layers().isEmpty() && exchangedUntil > forkPoint.stamp()) {
-      AmbiguousChanges doubts =
-          new AmbiguousChanges(
-              stored(() -> source), stored(targetRead), forkPoint.stamp(), exchangedUntil);
-      new ChangePager(heap, request, deadline)
-          .page(
-              new Difference(router, reader, targetRead.get(), source, uncollected),
-              Spans.all(),
-              (differences, _) -> doubts.list(picks.among(differences), conflicts));
+      AmbiguousChanges doubts = doubts(source, forkPoint.stamp(), exchangedUntil);
+      forEachDifference(source, differences -> doubts.list(picks.among(differences), conflicts));
     }
+  }
+
+  private AmbiguousChanges doubts(View source, long forkedAt, long exchangedUntil) {
+    return new AmbiguousChanges(stored(() -> source), stored(targetRead), forkedAt, exchangedUntil);
+  }
+
+  private void forEachDifference(View source, Consumer<Difference.Slice> slices) {
+    Difference all = new Difference(router, reader, targetRead.get(), source, uncollected);
+    new ChangePager(heap, request, deadline).page(all, Spans.all(), (it, _) -> slices.accept(it));
   }
 
   /** Hands over what users have changed in the source since all the bases. */

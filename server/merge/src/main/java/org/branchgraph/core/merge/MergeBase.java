@@ -35,7 +35,7 @@ final class MergeBase {
   /** Each is compared with the source, and with all the others. */
   private static final int BASES_MAX = 32;
 
-  private static final String WAY_OUT =
+  static final String WAY_OUT =
       "; merge with --from-fork-point, which lists what either side may have put back";
 
   private final Ancestry ancestry;
@@ -170,15 +170,58 @@ final class MergeBase {
   /** Refuses if the last merge between the sides may be partial, and the one before is unknown. */
   private void requireWholeMerges() {
     for (GlobalSnapshot merged : ancestry.damaged().withoutEarlier()) {
-      GlobalBranch branch = GlobalBranch.of(merged);
-      if (merged.getStamp()
-              > Math.min(offered.getOrDefault(branch, 0L), held.getOrDefault(branch, 0L))
-          && Stream.of(source, target).anyMatch(side -> descents.held(side).containsKey(branch))) {
+      if (isAboveCommon(merged) && isOfAnAncestor(merged)) {
         throw EXPIRED.because(
             "the base of this merge is not known: a revival may have lost part of the merge of %s%s"
                 .formatted(stored.describe(merged), WAY_OUT));
       }
     }
+  }
+
+  /** Whether the bases would be later ones if a merge that may be partial was in fact whole. */
+  boolean mayBeTooOld(List<View> bases) {
+    return ancestry.damaged().setAside().stream()
+        .filter(marker -> bases.stream().noneMatch(base -> includes(base, marker)))
+        .anyMatch(marker -> couldBeBase(marker.merged()));
+  }
+
+  private boolean couldBeBase(GlobalSnapshot merged) {
+    return isAboveCommon(merged) && (isOfAnAncestor(merged) || isHeldByASide(merged));
+  }
+
+  private static boolean includes(View base, DamagedMarkers.SetAside marker) {
+    return ViewDiff.layerOf(base, marker.layer()) instanceof Layer layer
+        && layer.stamp() >= marker.stamp();
+  }
+
+  private boolean isAboveCommon(GlobalSnapshot merged) {
+    return !isIn(offered, merged) || !isIn(held, merged);
+  }
+
+  private boolean isHeldByASide(GlobalSnapshot merged) {
+    return isIn(offered, merged) || isIn(held, merged);
+  }
+
+  private static boolean isIn(Map<GlobalBranch, Long> holds, GlobalSnapshot snapshot) {
+    return snapshot.getStamp() <= holds.getOrDefault(GlobalBranch.of(snapshot), 0L);
+  }
+
+  private boolean isOfAnAncestor(GlobalSnapshot merged) {
+    return Stream.of(source, target)
+        .anyMatch(side -> descents.held(side).containsKey(GlobalBranch.of(merged)));
+  }
+
+  /** The last stamp at which either side may have merged the other. */
+  long lastExchange(MergeSide ofTarget) {
+    MergeSide ofSource = MergeSide.of(ancestry.reader(), source, ancestry.deadline());
+    long trusted =
+        Math.max(
+            ancestry.lastMerge(source, ofSource, offered.keySet()),
+            ancestry.lastMerge(target, ofTarget, offered.keySet()));
+    return ancestry.damaged().setAside().stream()
+        .filter(marker -> couldBeBase(marker.merged()))
+        .mapToLong(DamagedMarkers.SetAside::stamp)
+        .reduce(trusted, Math::max);
   }
 
   private boolean mayHaveMerged(List<Stretch> takers, List<Stretch> others) {

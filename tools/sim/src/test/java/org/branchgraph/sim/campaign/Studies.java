@@ -13,6 +13,7 @@ import org.branchgraph.pump.Pump;
 import org.branchgraph.pump.Restore;
 import org.branchgraph.pump.StoredChunk;
 import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimWorkers;
 import org.branchgraph.sim.model.Graph;
 import org.branchgraph.sim.model.Shapes;
@@ -28,6 +29,7 @@ import org.branchgraph.torture.study.Study;
  */
 final class Studies {
   private static final String PREFIX = "study-";
+  private static final String NO_BASE = "may have lost part of the last merge, and both sides";
 
   private final World world;
   private final SimCluster cluster;
@@ -53,7 +55,14 @@ final class Studies {
   void runOne(boolean restores) {
     Site site = new SimSite(cluster, cluster.client(), collects);
     Site.Backups backups = restores ? new Chunks(site) : null;
-    new Study(PREFIX + names++, site, backups, record, world.random()).run();
+    try {
+      new Study(PREFIX + names++, site, backups, record, world.random()).run();
+    } catch (ClientError error) {
+      // The study ends at the refusal, and all its steps so far are judged.
+      if (!world.expectsQuarantines() || !String.valueOf(error.getMessage()).contains(NO_BASE)) {
+        throw error;
+      }
+    }
   }
 
   void judge() {

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Link;
+import org.branchgraph.api.MergeConflict;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
@@ -19,6 +20,8 @@ import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.control.Admin;
 import org.branchgraph.sim.model.Graph;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A revival has left a commit on {@code main} in part, and an admin has accepted the branch. */
 class MergeAfterRevivalTest {
@@ -59,6 +62,43 @@ class MergeAfterRevivalTest {
           merges.merge("main", "study");
           assertThat(heir.graph("main")).isEqualTo(work).isEqualTo(heir.graph("study"));
         });
+  }
+
+  /** From the base before that merge, the value would look untouched where it was put back. */
+  @ParameterizedTest
+  @CsvSource({"study, main", "main, study"})
+  void valuePutBackAfterADoubtfulMergeIsNotPassedOver(String undoer, String other) {
+    play(
+        site -> {
+          Merges merges = new Merges(site);
+          setLevel(site, "main", 1);
+          site.branch("main").fork("study");
+          setLevel(site, "study", 2);
+          loseAPartOf(site, () -> merges.merge("study", "main"));
+          assertThat(level(site, "main")).isEqualTo(2);
+          setLevel(site, undoer, 1);
+
+          assertThat(ClientError.codeOf(() -> merges.merge(undoer, other)))
+              .isEqualTo(ErrorCode.EXPIRED);
+          assertThat(ClientError.codeOf(() -> merges.merge(other, undoer)))
+              .isEqualTo(ErrorCode.EXPIRED);
+          var wayOut = merges.request(other, undoer).setFromForkPoint(true).setPrefer(Side.SOURCE);
+          assertThat(merges.run(wayOut).getConflictsList())
+              .extracting(MergeConflict::getId)
+              .containsExactly("root");
+
+          setLevel(site, other, 3);
+          merges.merge(other, undoer, Side.SOURCE);
+          assertThat(level(site, undoer)).isEqualTo(3);
+        });
+  }
+
+  private static void setLevel(Site site, String branch, long level) {
+    site.branch(branch).write(tx -> tx.set("root", Map.of("level", level)));
+  }
+
+  private static long level(Site site, String branch) {
+    return site.branch(branch).read(tx -> tx.number("root", "level"));
   }
 
   @Test
