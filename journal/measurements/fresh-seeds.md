@@ -141,3 +141,7 @@ The first guess was a pardon that full disks had refused; that fault was in forc
 **13 and 49 of `WritesTest`.** A write got no majority for 60 s, while one crash, boot or cut overlapped the next. Nothing promises progress then. With no new fault after 40 s of waiting, both seeds pass on that commit, within the same 60 s. So no group was stuck.
 
 `scripts/play-fresh-seeds` went on for 70 minutes on idle cores, on 2a3226a8. It played 2,375 seeds, and none failed. That commit has the separate random sources, but not joint consensus or the lease.
+
+## After fast takeover
+
+800 fresh seeds of the campaign on 98750b92 had one failure, 450952001005: [a merge that took an older base](../bugs/merge/older-base-hides-a-conflict.md). No fresh seeds have been played since its fix.
