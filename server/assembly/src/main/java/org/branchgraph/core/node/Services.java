@@ -1,5 +1,7 @@
 package org.branchgraph.core.node;
 
+import org.branchgraph.core.sync.load.LoadDriver;
+import org.branchgraph.core.sync.load.LoadApi;
 import org.branchgraph.core.access.TokenApi;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.branch.BranchApi;
@@ -98,6 +100,7 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
         heap,
         longJobs,
         membership.vitals()::noteSyncSent);
+    new LoadApi(catalog, clock, router, views, heap).register(api);
     new MergeApi(rpc, catalog, clock, views, heap, merges(), gateway.sessions().tabs())
         .register(api);
   }
@@ -111,6 +114,8 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
         .steward()
         .afterEachRound(new TornCommits(gateway.catalog(), gateway.router())::startIfDue);
     SyncJanitor.register(gateway.catalog(), gateway.clock(), gateway.router(), duties);
+    new LoadDriver(gateway.catalog(), gateway.clock(), gateway.router(), gateway.views())
+        .register(duties);
     new MergeJanitor(gateway.catalog(), gateway.clock(), gateway.router(), merges())
         .register(duties);
   }

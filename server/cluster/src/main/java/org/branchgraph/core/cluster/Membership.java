@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.branchgraph.core.shard.load.Deposits;
 import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.api.DiskUse;
 import org.branchgraph.api.LostNode;
@@ -100,6 +101,7 @@ public final class Membership {
   private final Steward steward;
   private final RowCache rows;
   private final Headroom headroom = new Headroom();
+  private final Deposits deposits;
   private final RoomWatch roomWatch;
   private Supplier<DiskUse> folder = DiskUse::getDefaultInstance;
   private Supplier<Timings> timings = Timings::getDefaultInstance;
@@ -112,6 +114,7 @@ public final class Membership {
    */
   public Membership(NodeParts parts, Exchange exchange, Consumer<Catalog.Update> extraRows) {
     this.parts = parts;
+    deposits = new Deposits(parts.store());
     this.exchange = exchange;
     Rpc rpc = parts.rpc();
     lane = rpc.lane();
@@ -181,6 +184,7 @@ public final class Membership {
             rows,
             pastBytes,
             headroom,
+            deposits,
             parts.spoken(),
             parts.replication()::mayBeOld,
             hosting::born);

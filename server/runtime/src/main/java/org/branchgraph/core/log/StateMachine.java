@@ -26,7 +26,11 @@ public interface StateMachine {
     return false;
   }
 
-  /** Applies a committed entry. Indexes rise, with gaps. */
+  /**
+   * Applies a committed entry. Indexes rise, with gaps. A machine that cannot, though a majority
+   * can, erases its state and leaves a {@linkplain KeyRange#damageMark damage mark}. It then gets
+   * no entries until it has the state of another member.
+   */
   void apply(long index, ByteString entry);
 
   /** This member leads, and has applied every entry of earlier terms. */

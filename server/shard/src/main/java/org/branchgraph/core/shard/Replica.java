@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import org.branchgraph.core.shard.load.Deposits;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.NoBranch;
@@ -76,6 +77,7 @@ public final class Replica implements StateMachine {
   private final Headroom headroom;
   private final LongConsumer tokenCheck;
   private final Notices notices;
+  private final Deposits deposits;
   private final EraCheck eraCheck;
   private final TypeIndex types;
   private final Watches watches;
@@ -120,7 +122,9 @@ public final class Replica implements StateMachine {
       ClusterVersion spoken,
       EraCheck eraCheck,
       LongConsumer tokenCheck,
-      Notices notices) {
+      Notices notices,
+      Deposits deposits) {
+    this.deposits = deposits;
     this.id = id;
     this.lane = lane;
     this.pacer = pacer;
@@ -149,6 +153,7 @@ public final class Replica implements StateMachine {
     watches = new Watches(this, lane, records, types);
     reads = new ReplicaReads(this, lane, records, locks, types, watches, eraCheck);
     state.load();
+    deposits.open(id, state);
   }
 
   /** Writes the state from which a new cluster's shard starts. Flush before opening it. */
@@ -257,6 +262,11 @@ public final class Replica implements StateMachine {
     return state.progress().getHorizon();
   }
 
+  /** The journal lists all that this shard has committed above this stamp. */
+  public long journaledAbove() {
+    return Math.max(horizon().getJournal(), state.progress().getLoadedAt());
+  }
+
   public long era() {
     return state.progress().getEra();
   }
@@ -333,7 +343,7 @@ public final class Replica implements StateMachine {
                         ? Optional.<long[]>empty()
                         : journal.changedHashes(layer, since, most))
             .await();
-    boolean complete = since >= Math.max(shard().getBornAt(), horizon().getJournal());
+    boolean complete = since >= Math.max(shard().getBornAt(), journaledAbove());
     return complete && hasState() && before == restores ? hashes.orElse(null) : null;
   }
 
@@ -451,19 +461,52 @@ public final class Replica implements StateMachine {
       leads.note(entry.getClosed(), entry.getAhead());
     }
     Batch batch = new Batch();
+    boolean concernsLoads = Deposits.mayOpenOrClose(entry);
+    if (concernsLoads) {
+      deposits.close(id);
+    }
+    long loadedAt = state.progress().getLoadedAt();
+    List<KeyRange> held = concernsLoads ? ranges() : List.of();
     List<Shard> children = state.apply(index, entry, batch);
+    if (state.runs.hasMissedSome()) {
+      giveUp(held);
+      return;
+    }
     eraCheck.noteApplied(state.progress());
     store.write(batch);
     Fiber.countRecords(batch.changes().size());
     rows.written(batch, entry);
     types.written(batch);
     watches.written(batch);
+    if (concernsLoads) {
+      deposits.open(id, state);
+    }
+    if (state.progress().getLoadedAt() != loadedAt) {
+      forgetDerived();
+    }
 
     if (leading != null) {
       leading.proposer.oldestApplied();
       leading.drain();
     }
     children.forEach(listener::born);
+  }
+
+  /** A majority has the rows that this replica lacks, and one of them will send its state. */
+  private void giveUp(List<KeyRange> held) {
+    Invariants.check(leader == null, "a leader has all runs before it seals a load");
+    Batch batch = new Batch();
+    held.forEach(batch::clear);
+    batch.put(Column.META, KeyRange.damageMark(id), new byte[0]);
+    restoring();
+    store.write(batch);
+  }
+
+  /** For when the store has changed behind the replica's back. */
+  private void forgetDerived() {
+    restores++;
+    rows.forget();
+    answers.forget();
   }
 
   @Override
@@ -508,19 +551,17 @@ public final class Replica implements StateMachine {
 
   @Override
   public void restoring() {
-    restores++;
+    deposits.close(id);
+    forgetDerived();
     follow(leadingNode);
-    rows.forget();
-    answers.forget();
     state.forget();
   }
 
   @Override
   public void restored() {
-    restores++;
-    rows.forget();
-    answers.forget();
+    forgetDerived();
     state.load();
+    deposits.open(id, state);
   }
 
   /**

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import org.branchgraph.core.shard.load.LoadService;
+import org.branchgraph.core.shard.load.Deposits;
 import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Span;
@@ -57,6 +59,7 @@ public final class Replicas {
   private final Listener listener;
   private final Int2ObjectMap<Replica> replicas = new Int2ObjectLinkedOpenHashMap<>();
   private final Headroom headroom;
+  private final Deposits deposits;
   private final ClusterVersion spoken;
   private final PrepareRecovery recovery;
   private final IdChecks idChecks;
@@ -72,11 +75,13 @@ public final class Replicas {
       RowCache cache,
       long pastBytes,
       Headroom headroom,
+      Deposits deposits,
       ClusterVersion spoken,
       BooleanSupplier folderMayBeOld,
       Listener listener) {
     this.folderMayBeOld = folderMayBeOld;
     this.headroom = headroom;
+    this.deposits = deposits;
     this.spoken = spoken;
     this.cache = cache;
     past = new RecentPast(pastBytes);
@@ -93,6 +98,7 @@ public final class Replicas {
     notices = new Notices(rpc, router::map);
     serve();
     Bundles.serve(rpc);
+    new LoadService(rpc, this, deposits).serve();
     new StampPromises(rpc, clock, this).serve();
     rpc.lane().every(PrepareRecovery.PERIOD_MILLIS, () -> recovery.inspect(all()));
   }
@@ -216,7 +222,8 @@ public final class Replicas {
             spoken,
             new EraCheck(router::map, clock, folderMayBeOld.getAsBoolean()),
             token -> tokenCheck.accept(token),
-            notices);
+            notices,
+            deposits);
     replica.start(
         opener,
         () -> {

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import org.branchgraph.core.shard.LoadCommand;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
@@ -471,8 +472,21 @@ public final class ShardLeader {
       case SPLIT -> split(adminCommand.getSplit().getChild());
       case STAGING -> stageCommands.stage(adminCommand.getStaging());
       case ENROLMENT -> enrol(adminCommand.getEnrolment());
+      case LOAD -> advanceLoad(adminCommand.getLoad().toBuilder());
       case HORIZON, DRAIN, VERSION -> log(adminCommand.toBuilder());
       case KIND_NOT_SET -> throw UNAVAILABLE.because("this node does not know that command");
+    }
+  }
+
+  private void advanceLoad(LoadCommand.Builder command) {
+    if (command.getStep() == LoadCommand.Step.HOLD) {
+      command.setReadableUntil(proposer.now());
+    } else if (command.getStep() != LoadCommand.Step.INGEST) {
+      proposer.spreadNext();
+    }
+    log(AdminCommand.newBuilder().setLoad(command));
+    if (command.getStep() == LoadCommand.Step.OPEN) {
+      awaitWitnesses(state.progress().getClosed());
     }
   }
 

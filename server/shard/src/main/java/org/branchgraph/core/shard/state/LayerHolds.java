@@ -2,6 +2,7 @@ package org.branchgraph.core.shard.state;
 
 import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 
+import org.branchgraph.core.shard.ShardLoad;
 import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.shard.LayerHold;
@@ -25,6 +26,9 @@ public final class LayerHolds {
           told.toBuilder()
               .setWritersChangedIn(
                   Math.max(state.getWritersChangedIn(), told.getWritersChangedIn()));
+      if (state.hasLoad()) {
+        next.setLoad(state.getLoad());
+      }
       return (state.hasHold() ? next.setHold(state.getHold()) : next).build();
     }
     LayerHold old = state.getHold();
@@ -47,22 +51,28 @@ public final class LayerHolds {
   /** The stamp above which the layer may have part of a commit. */
   static long readableUntil(LayerState state) {
     long until = state.getHold().getReadableUntil();
-    return until == 0 ? Long.MAX_VALUE : until;
+    long besideLoad = isLoading(state) ? state.getLoad().getReadableUntil() : Long.MAX_VALUE;
+    return until == 0 ? besideLoad : Math.min(until, besideLoad);
   }
 
   public static void requireReadable(LayerState state, long stamp) {
     if (stamp > readableUntil(state)) {
-      throw held();
+      throw held(state);
     }
   }
 
   public static boolean isHeld(LayerState state) {
-    return state.hasHold() && state.getHold().getPhase() != LayerHold.Phase.RELEASED;
+    return isLoading(state)
+        || (state.hasHold() && state.getHold().getPhase() != LayerHold.Phase.RELEASED);
+  }
+
+  private static boolean isLoading(LayerState state) {
+    return state.getLoad().getPhase() != ShardLoad.Phase.ENDED;
   }
 
   public static void requireWritable(LayerState state) {
     if (isHeld(state)) {
-      throw held();
+      throw held(state);
     }
   }
 
@@ -71,7 +81,10 @@ public final class LayerHolds {
     return hold.getEpoch() == piece.getEpoch() && hold.getPhase() == LayerHold.Phase.DECIDED;
   }
 
-  private static Failure held() {
-    return LOCKED.because("a large merge is being written to the branch; try again shortly");
+  private static Failure held(LayerState state) {
+    return LOCKED.because(
+        isLoading(state)
+            ? "the branch is being loaded; try again when that has ended"
+            : "a large merge is being written to the branch; try again shortly");
   }
 }
