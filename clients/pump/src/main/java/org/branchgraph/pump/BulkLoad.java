@@ -20,7 +20,6 @@ public final class BulkLoad {
   private final Remote cluster;
   private final LoadName name;
 
-  /** A job that has been undone stays so, and the next try needs another. */
   public BulkLoad(Remote cluster, String branch, String job) {
     this.cluster = new PatientRemote(cluster);
     name = LoadName.newBuilder().setBranch(branch).setJob(job).build();
@@ -31,6 +30,13 @@ public final class BulkLoad {
     return await(
         LoadsGrpc.getBeginLoadMethod(),
         BeginLoadRequest.newBuilder().setName(name).setMessage(message).build());
+  }
+
+  /** As {@link #begin}, but starts over if the job was undone. Only for a sole sender. */
+  public LoadState beginAnew(String message) {
+    var request = BeginLoadRequest.newBuilder().setName(name).setMessage(message).setAnew(true);
+    cluster.call(LoadsGrpc.getBeginLoadMethod(), request.build());
+    return begin(message);
   }
 
   /**

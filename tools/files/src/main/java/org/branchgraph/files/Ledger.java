@@ -40,6 +40,11 @@ final class Ledger {
   /** Joins the import into a branch, or begins one if the branch is empty. */
   static Ledger open(Branch target) {
     String name = "import-in-parts-" + target.id();
+    try {
+      return new Ledger(Retry.patiently(() -> target.database().branch(name)));
+    } catch (NotFoundException e) {
+      // So no load holds the branch, which would keep it from being read.
+    }
     // Asked first: whatever another part has written by then, it wrote after making the ledger.
     if (isEmpty(target)) {
       try {
@@ -65,6 +70,11 @@ final class Ledger {
         reader ->
             reader.scan(null).allMatch(entity -> entity.id().equals(ROOT))
                 && reader.linksFrom(ROOT).findAny().isEmpty());
+  }
+
+  /** No other import's ledger has the same. */
+  String ref() {
+    return marks.ref();
   }
 
   String name() {

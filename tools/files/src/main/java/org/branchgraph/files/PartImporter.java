@@ -25,6 +25,13 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
+import java.util.Collections;
+import org.jspecify.annotations.Nullable;
+import org.branchgraph.pump.Inspector;
+import org.branchgraph.pump.BulkLoad;
+import org.branchgraph.api.LoadState.Phase;
+import org.branchgraph.api.LoadState;
+import org.branchgraph.api.LoadRefusal;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.DeniedException;
 import org.branchgraph.client.InvalidArgumentException;
@@ -38,9 +45,11 @@ import org.branchgraph.pump.Workers;
  *
  * <p>The parts go through the same steps, and wait for each other in the {@link Ledger} after each:
  *
+ * <p>They check every row, that all files read their columns alike, and that all parts see the same
+ * files. Then each sends its rows to one {@link BulkLoad}. Where that cannot be, as during an upgrade
+ * or to skip links, they commit them:
+ *
  * <ol>
- *   <li>Check every row, that all files read their columns alike, and that all parts see the same
- *       files.
  *   <li>Create the entities. All are kept, so the collector leaves them however long the rest
  *       takes.
  *   <li>Create the links, whose ends are all there by now.
@@ -58,6 +67,11 @@ public final class PartImporter {
   private static final String COUNT_OF_LINKS = "count of links";
   private static final String RELEASES = "releases";
   private static final String DIGEST = "digest";
+  private static final String SENT_ENTITIES = "entities sent";
+  private static final String SENT_LINKS = "links sent";
+  private static final String LOADED = "loaded";
+  private static final String BY_COMMITS = "by commits";
+  private static final String FILE_WITH_ROOT = "file with root";
 
   /** What the files of one part came to, with what earlier runs wrote. Root does not count. */
   public record Result(long entities, long links) {}
@@ -102,11 +116,16 @@ public final class PartImporter {
   private final EmptyGraph before;
   private final StoredKeys storedKeys;
   private final Progress progress;
+  private final PartLoad rows;
+
+  /** False if an earlier run has sent the rows, or the parts have turned to commits. */
+  private final boolean spools;
+
   private final Map<Integer, LoneFile> surveyed = new ConcurrentHashMap<>();
   private final Map<String, String> agreed = new ConcurrentHashMap<>();
 
   private PartImporter(
-      Branch branch, Part part, List<InputFile> files, Scratch scratch, Progress progress) {
+      Branch branch, ImportOptions options, Part part, List<InputFile> files, Scratch scratch, Progress progress) {
     this.branch = branch;
     this.part = part;
     this.ledger = Ledger.open(branch);
@@ -114,6 +133,8 @@ public final class PartImporter {
     this.before = new EmptyGraph(ledger.root());
     this.storedKeys = new StoredKeys(before, scratch);
     this.progress = progress;
+    this.rows = new PartLoad(options, scratch);
+    this.spools = ledger.get(mark(SENT_LINKS, part.number())).isEmpty() && ledger.get(BY_COMMITS).isEmpty();
   }
 
   /**
@@ -133,10 +154,13 @@ public final class PartImporter {
     Set<String> unseenColumns = Sets.newConcurrentHashSet(options.optionalColumns());
     List<InputFile> files = InputFile.all(options, unseenColumns);
     try (var scratch = new Scratch()) {
-      var importer = new PartImporter(branch, part, files, scratch, new Progress(progressLines));
+      var importer = new PartImporter(branch, options, part, files, scratch, new Progress(progressLines));
       importer.join(files, settings);
       importer.agreeOnExports(options);
       importer.check(files, options);
+      if (importer.loadByFiles(options) instanceof Result result) {
+        return result;
+      }
       importer.refuseIfEndedAndChanged(options.attach ? COUNT_OF_LINKS : RELEASES);
       return importer.write(options);
     }
@@ -247,17 +271,25 @@ public final class PartImporter {
     String mark = share.checksumMark();
     String checksum = share.checksum().get();
     String checked = ledger.get(mark).orElse(null);
+    LoneFile.Rows sink = spools ? sinkFor(share) : LoneFile.Rows.IGNORED;
     if (checked == null) {
-      rowsOf(share).check().forEach((question, answer) -> agree(file, question, answer));
+      rowsOf(share).check(sink).forEach((question, answer) -> agree(file, question, answer));
       for (String column :
           Sets.difference(file.options().optionalColumns(), file.unseenColumns())) {
         agreed.computeIfAbsent(columnMark(column), name -> ledger.propose(name, "true"));
       }
       checked = ledger.propose(mark, checksum);
+    } else if (spools) {
+      rowsOf(share).read(sink);
     }
     if (!checked.equals(checksum)) {
       throw mustStartAnew(file.path() + " has changed since the import checked it");
     }
+  }
+
+  private LoneFile.Rows sinkFor(Share share) {
+    return rows.sink(
+        rowsOf(share), () -> ledger.propose(FILE_WITH_ROOT, Integer.toString(share.number())));
   }
 
   private void agree(InputFile file, String question, String answer) {
@@ -271,6 +303,76 @@ public final class PartImporter {
     }
   }
 
+  /** Null if all parts are to commit their rows instead. */
+  private @Nullable Result loadByFiles(ImportOptions options) {
+    if (ledger.get(BY_COMMITS).isPresent() || finishStep("lone ends", rows.loneEnds::sum) > 0) {
+      return null;
+    }
+    var load = PartLoad.into(branch, "import " + ledger.ref());
+    LoadState state = load.begin(options.message);
+    // An upgrade may end between the questions of two parts.
+    long supported = state.getPhase() == Phase.UNSUPPORTED ? 0 : 1;
+    if (ledger.once("supported", () -> supported) == 0) {
+      state = state.getPhase() == Phase.OPEN ? load.undo() : state;
+    } else if (state.getPhase() == Phase.UNSUPPORTED) {
+      state = load.begin(options.message);
+    }
+    if (state.getPhase() == Phase.OPEN && spools) {
+      shares.forEach(Share::requireUnchanged);
+      state = PartLoad.send(load, rows.spool, progress);
+    }
+    long entities = ledger.once(mark(SENT_ENTITIES, part.number()), rows.spool::entities);
+    long allLinks = finishStep(SENT_LINKS, rows.spool::links);
+    if (state.getPhase() == Phase.OPEN) {
+      state = load.commit(finishStep(SENT_ENTITIES, () -> entities), allLinks);
+    }
+    if (state.getPhase() != Phase.COMMITTED) {
+      turnToCommits(state.getRefusal());
+      return null;
+    }
+    finishLoad();
+    return new Result(entities, Long.parseLong(ledger.require(mark(SENT_LINKS, part.number()))));
+  }
+
+  /** Only if no part has a row to blame. The others wait for one that has, until it skips it. */
+  private void turnToCommits(LoadRefusal refusal) {
+    if (refusal.getMiscounted()) {
+      throw mustStartAnew(
+          refusal.getMessage() + ". Some are listed twice, as parallel links without keys are");
+    } else if (refusal.getMissingIdsCount() > 0
+        || refusal.hasRepeatedLink()
+        || !refusal.getRepeatedId().isEmpty()) {
+      shares.forEach(share -> rows.blame(share.file(), rowsOf(share), refusal));
+    }
+    finishStep("no row to blame", () -> 0);
+    ledger.propose(BY_COMMITS, "true");
+    if (!refusal.getMessage().isEmpty()) {
+      progress.note("committing the rows, since they cannot be loaded by files: " + refusal.getMessage());
+    }
+  }
+
+  private void finishLoad() {
+    boolean hadEnded = marksOfAll(LOADED).stream().allMatch(each -> ledger.get(each).isPresent());
+    String withRoot = ledger.propose(FILE_WITH_ROOT, "none");
+    LongSupplier end =
+        () -> {
+          shares.stream()
+              .filter(share -> withRoot.equals(Integer.toString(share.number())))
+              .forEach(share -> PartLoad.commitRoot(branch, rowsOf(share)));
+          return Retry.patiently(branch::latestStamp);
+        };
+    long ended = Collections.max(awaitStep(LOADED, end));
+    if (hadEnded && !digestAt(ended).equals(digestAt(0))) {
+      throw mustStartAnew("this import has ended, and %s has changed since".formatted(branch));
+    }
+    expireLedger();
+  }
+
+  private String digestAt(long stamp) {
+    Inspector inspector = branch.database().inspector();
+    return Iterables.getOnlyElement(inspector.digests(List.of(branch.ref()), stamp).values()).digest();
+  }
+
   private Result write(ImportOptions options) {
     long entities = load("entities", Kind::hasEntities, FileLoader::createEntities);
     long allEntities = finishStep("entities", () -> entities);
@@ -280,6 +382,11 @@ public final class PartImporter {
     if (!options.attach) {
       finishStep(RELEASES, () -> load(RELEASES, Kind::hasEntities, FileLoader::releaseEntities));
     }
+    expireLedger();
+    return new Result(entities, links);
+  }
+
+  private void expireLedger() {
     if (part.number() == 1) {
       try {
         ledger.expire();
@@ -287,7 +394,6 @@ public final class PartImporter {
         progress.note("another user began this import, and can delete the branch " + ledger.name());
       }
     }
-    return new Result(entities, links);
   }
 
   private long load(

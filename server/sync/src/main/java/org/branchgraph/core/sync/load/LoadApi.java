@@ -90,7 +90,9 @@ public final class LoadApi {
             deadline,
             update -> {
               LoadJob last = LoadJobs.on(update, branch.getId());
-              if (last != null && isNamed(last, branch, name)) {
+              if (last != null
+ && isNamed(last, branch, name)
+ && !(request.getAnew() && LoadJobs.phase(last) == Phase.UNDONE)) {
                 return last;
               } else if (last != null && !LoadJobs.hasEnded(last)) {
                 throw ALREADY_EXISTS.because(

@@ -181,7 +181,7 @@ public final class LoadDriver {
     if (tallies.stream().anyMatch(Tally::getBroken)) {
       refusal.setMessage("rows were lost, or a row was sent twice with different values");
     } else if (entities != job.getEntities() || links != job.getLinks()) {
-      refusal.setMessage(
+      refusal.setMiscounted(true).setMessage(
           "%s entities and %s links were sent, but %s and %s are distinct"
               .formatted(job.getEntities(), job.getLinks(), entities, links));
     } else if (!missing.isEmpty()) {
