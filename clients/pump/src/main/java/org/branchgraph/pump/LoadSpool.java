@@ -34,6 +34,13 @@ public final class LoadSpool {
   /** Keeps the full blocks. Any thread may call it. */
   @FunctionalInterface
   public interface Storage {
+    /** For few rows. */
+    Storage MEMORY =
+        (bytes, length) -> {
+          byte[] copy = Arrays.copyOf(bytes, length);
+          return (target, at) -> System.arraycopy(copy, 0, target, at, length);
+        };
+
     /** The bytes are valid only during the call. Returns what fills in the same bytes again. */
     Stored put(byte[] bytes, int length);
   }
@@ -77,8 +84,17 @@ public final class LoadSpool {
   }
 
   public void add(Link link) {
+    addAtSource(link);
+    addAtTarget(link);
+  }
+
+  /** For a sender that has only some hashes. Another must add the link at its target. */
+  public void addAtSource(Link link) {
     links.increment();
     add(link.getSource(), LoadRows.OUTGOING_FIELD_NUMBER, link);
+  }
+
+  public void addAtTarget(Link link) {
     add(link.getTarget(), LoadRows.INCOMING_FIELD_NUMBER, link);
   }
 

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.branchgraph.client.BulkLoads;
 import org.branchgraph.client.NotFoundException;
 import org.branchgraph.pump.LoadSpool;
 import org.branchgraph.pump.BulkLoad;
@@ -104,7 +105,7 @@ final class ImportCommits {
   }
 
   private synchronized BulkLoad bulkLoad() {
-    return PartLoad.into(branch, tag + " " + began);
+    return BulkLoads.into(branch, tag + " " + began);
   }
 
   /** Call it after the last commit. The range is empty if the import has written nothing. */

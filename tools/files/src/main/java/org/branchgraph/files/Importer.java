@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.branchgraph.client.BulkLoads;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.ConflictException;
 import org.branchgraph.client.DeniedException;
@@ -15,9 +16,6 @@ import org.branchgraph.client.StillLinkedException;
 /** Loads files into a branch. */
 public final class Importer {
   private static final int PLANS_MAX = 20;
-
-  /** Fewer are committed sooner than a load is opened and sealed. */
-  private static final int LOADED_EDITS_MIN = 50_000;
 
   /**
    * What an import did.
@@ -101,7 +99,7 @@ public final class Importer {
         progress.note("the branch has the tag %s until this import is finished".formatted(tag));
       }
       boolean isLoaded =
- plan.creations() >= LOADED_EDITS_MIN && Ledger.isEmpty(branch) && new PlanWriter(plan, commits, progress).load(scratch);
+ plan.creations() >= BulkLoads.ROWS_MIN && Ledger.isEmpty(branch) && new PlanWriter(plan, commits, progress).load(scratch);
       write(plan, isLoaded);
       if (tagged) {
         untag(tag);

@@ -26,6 +26,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
 import java.util.Collections;
+import org.branchgraph.client.BulkLoads;
 import org.jspecify.annotations.Nullable;
 import org.branchgraph.pump.Inspector;
 import org.branchgraph.pump.BulkLoad;
@@ -308,7 +309,7 @@ public final class PartImporter {
     if (ledger.get(BY_COMMITS).isPresent() || finishStep("lone ends", rows.loneEnds::sum) > 0) {
       return null;
     }
-    var load = PartLoad.into(branch, "import " + ledger.ref());
+    var load = BulkLoads.into(branch, "import " + ledger.ref());
     LoadState state = load.begin(options.message);
     // An upgrade may end between the questions of two parts.
     long supported = state.getPhase() == Phase.UNSUPPORTED ? 0 : 1;

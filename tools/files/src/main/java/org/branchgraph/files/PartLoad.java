@@ -5,7 +5,6 @@ import static org.branchgraph.files.Graph.ROOT;
 
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
-import org.branchgraph.client.UnknownCallException;
 import org.branchgraph.pump.Remote;
 import java.util.List;
 import java.util.Set;
@@ -47,23 +46,6 @@ final class PartLoad {
         },
         (link, _) -> spool.add(Edits.encode(link)),
         _ -> loneEnds.increment());
-  }
-
-  /** A node that lacks the calls is as good as one that awaits the end of the upgrade. */
-  static BulkLoad into(Branch branch, String job) {
-    Remote cluster =
-        new Remote() {
-          @Override
-          public <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
-            try {
-              return branch.database().call(method, request, timeout);
-            } catch (UnknownCallException e) {
-              var answer = LoadState.newBuilder().setPhase(LoadState.Phase.UNSUPPORTED).build();
-              return method.parseResponse(answer.toByteString().newInput());
-            }
-          }
-        };
-    return new BulkLoad(cluster, branch.ref(), job);
   }
 
   static LoadState send(BulkLoad load, LoadSpool spool, Progress progress) {

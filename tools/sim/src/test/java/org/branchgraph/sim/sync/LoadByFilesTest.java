@@ -253,7 +253,7 @@ class LoadByFilesTest {
   private static List<LoadSpool> spool(List<Edit> rows, int parts) {
     List<LoadSpool> spools = new ArrayList<>();
     for (int i = 0; i < parts; i++) {
-      spools.add(new LoadSpool(LoadByFilesTest::keepInMemory, RUN_BYTES));
+      spools.add(new LoadSpool(LoadSpool.Storage.MEMORY, RUN_BYTES));
     }
     for (int i = 0; i < rows.size(); i++) {
       if (rows.get(i).hasCreate()) {
@@ -263,11 +263,6 @@ class LoadByFilesTest {
       }
     }
     return spools;
-  }
-
-  private static LoadSpool.Stored keepInMemory(byte[] bytes, int length) {
-    byte[] copy = Arrays.copyOf(bytes, length);
-    return (target, at) -> System.arraycopy(copy, 0, target, at, length);
   }
 
   private static BulkLoad begin(Site site) {
