@@ -306,7 +306,13 @@ public final class PartImporter {
 
   /** Null if all parts are to commit their rows instead. */
   private @Nullable Result loadByFiles(ImportOptions options) {
-    if (ledger.get(BY_COMMITS).isPresent() || finishStep("lone ends", rows.loneEnds::sum) > 0) {
+    if (ledger.get(BY_COMMITS).isPresent()) {
+      return null;
+    } else if (spools) {
+      // Before the load holds the branch. What has been spooled no longer depends on the files.
+      shares.forEach(Share::requireUnchanged);
+    }
+    if (finishStep("lone ends", rows.loneEnds::sum) > 0) {
       return null;
     }
     var load = BulkLoads.into(branch, "import " + ledger.ref());
@@ -319,7 +325,6 @@ public final class PartImporter {
       state = load.begin(options.message);
     }
     if (state.getPhase() == Phase.OPEN && spools) {
-      shares.forEach(Share::requireUnchanged);
       state = PartLoad.send(load, rows.spool, progress);
     }
     long entities = ledger.once(mark(SENT_ENTITIES, part.number()), rows.spool::entities);

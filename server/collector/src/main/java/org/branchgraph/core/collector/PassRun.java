@@ -12,6 +12,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
+import org.branchgraph.core.sync.load.LoadJobs;
 import org.branchgraph.api.Pass;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
@@ -311,7 +312,7 @@ final class PassRun {
           Branch branch = liveBranch(suspects.layer());
           Advice advice = new MarkAdvice(router, mark, suspects, budget.namesAtOnce(), times);
           Failure failure =
-              branch == null ? null : lane.start(() -> visitor.accept(branch, advice)).settle();
+              branch == null || LoadJobs.isFilling(catalog.view(), branch) ? null : lane.start(() -> visitor.accept(branch, advice)).settle();
           if (failure != null && liveBranch(suspects.layer()) != null) {
             failures.add(failure);
           }

@@ -200,6 +200,7 @@ class LoadByFilesTest {
           BulkLoad load = begin(site);
           send(site, load, spool(rows(site.world), 1).getFirst());
           assertThat(site.branch("main").weak().scan()).hasSize(1);
+          assertThat(site.client.collect(false).getProblem()).isEmpty();
           site.world.sleep(31 * 60_000);
           assertThat(load.begin("").getPhase()).isEqualTo(Phase.UNDONE);
           assertThat(storedIds(site)).containsExactly("root");

@@ -182,7 +182,7 @@ public final class LoadDriver {
       refusal.setMessage("rows were lost, or a row was sent twice with different values");
     } else if (entities != job.getEntities() || links != job.getLinks()) {
       refusal.setMiscounted(true).setMessage(
-          "%s entities and %s links were sent, but %s and %s are distinct"
+          "%s entities and %s links were sent, but the branch got %s and %s"
               .formatted(job.getEntities(), job.getLinks(), entities, links));
     } else if (!missing.isEmpty()) {
       refusal.setMessage("a link names '%s', which has no row".formatted(missing.getFirst()));

@@ -9,7 +9,7 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog's rows of loads. */
-final class LoadJobs {
+public final class LoadJobs {
   /** Keyed by the decimal layer. */
   static final CatalogTable<LoadJob> TABLE = new CatalogTable<>("load", LoadJob.parser());
 
@@ -17,6 +17,13 @@ final class LoadJobs {
 
   static @Nullable LoadJob on(CatalogView catalog, int layer) {
     return catalog.get(TABLE, Integer.toString(layer));
+  }
+
+  /** Whether a load holds the branch, which has nothing but root until that ends. */
+  public static boolean isFilling(CatalogView catalog, Branch branch) {
+    return on(catalog, branch.getId()) instanceof LoadJob job
+        && job.getCreatedIn() == branch.getCreatedIn()
+        && (phase(job) == Phase.OPEN || phase(job) == Phase.CHECKING);
   }
 
   /** Null once it has been erased. */
