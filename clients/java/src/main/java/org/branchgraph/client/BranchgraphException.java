@@ -40,7 +40,8 @@ public class BranchgraphException extends RuntimeException {
     return switch (status.getCode()) {
       case UNAUTHENTICATED, PERMISSION_DENIED -> new DeniedException(message);
       case RESOURCE_EXHAUSTED, INVALID_ARGUMENT -> new InvalidArgumentException(message);
-      case UNIMPLEMENTED -> new UnknownCallException(node + " does not offer this call: " + message);
+      case UNIMPLEMENTED ->
+          new UnknownCallException(node + " does not offer this call: " + message);
       default -> {
         Throwable cause = status.getCause();
         yield new NodeLostException(node, cause == null ? message : cause.getMessage());

@@ -2,7 +2,7 @@ package org.branchgraph.pump;
 
 import io.grpc.MethodDescriptor;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import org.branchgraph.api.AddRowsRequest;
 import org.branchgraph.api.BeginLoadRequest;
@@ -45,18 +45,18 @@ public final class BulkLoad {
    * @param progress is told the bytes of each call
    */
   public LoadState send(LoadSpool rows, Workers workers, LongConsumer progress) {
-    var ended = new AtomicReference<LoadState>();
+    var ended = new AtomicBoolean();
     workers.forEach(
         rows.runs(),
         run -> {
-          if (ended.get() == null) {
+          if (!ended.get()) {
             var request = AddRowsRequest.newBuilder().setName(name).setRows(run.get()).build();
             LoadState state = cluster.call(LoadsGrpc.getAddRowsMethod(), request);
-            ended.compareAndSet(null, state.getPhase() == Phase.OPEN ? null : state);
+            ended.compareAndSet(false, state.getPhase() != Phase.OPEN);
             progress.accept(request.getRows().size());
           }
         });
-    return ended.get() == null ? LoadState.newBuilder().setPhase(Phase.OPEN).build() : begin("");
+    return ended.get() ? begin("") : LoadState.newBuilder().setPhase(Phase.OPEN).build();
   }
 
   /** Call it once all have sent their rows, with the sums of their counts. Returns the ending. */

@@ -171,7 +171,8 @@ final class TierMerger implements AutoCloseable {
   }
 
   /** Into the oldest of the tiers. */
-  private boolean merge(long newest, long oldest, Interval keys, boolean mayMove) throws IOException {
+  private boolean merge(long newest, long oldest, Interval keys, boolean mayMove)
+      throws IOException {
     for (Interval left = keys; !left.isEmpty(); left = step(newest, oldest, left, mayMove)) {
       // The tiers that arrive during a long merge must not pile up.
       if (!mergeDue(newest + 1) || !mayStep(left)) {
@@ -212,12 +213,15 @@ final class TierMerger implements AutoCloseable {
   }
 
   /** Returns the keys that are left. */
-  private Interval step(long newest, long oldest, Interval left, boolean mayMove) throws IOException {
+  private Interval step(long newest, long oldest, Interval left, boolean mayMove)
+      throws IOException {
     TierLayout layout = records.holdForMerge();
     isMerging = true;
     try {
       List<Tier> merging =
-          layout.tiers.stream().filter(tier -> tier.number() >= oldest && tier.number() <= newest).toList();
+          layout.tiers.stream()
+              .filter(tier -> tier.number() >= oldest && tier.number() <= newest)
+              .toList();
       Piece alone = mayMove ? firstAlone(merging, left) : null;
       Interval keys = alone == null ? left : left.endingAt(alone.keys().from());
       if (alone != null && merging.stream().allMatch(tier -> tier.read(keys, true).key == null)) {

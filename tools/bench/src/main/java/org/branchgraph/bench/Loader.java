@@ -6,35 +6,36 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.BiConsumer;
-import org.branchgraph.pump.Workers;
-import org.branchgraph.pump.LoadSpool;
-import org.branchgraph.pump.BulkLoad;
-import org.branchgraph.client.Values;
-import org.branchgraph.client.BulkLoads;
-import org.branchgraph.api.LoadState.Phase;
-import org.branchgraph.api.LoadState;
-import org.branchgraph.api.Link;
-import org.branchgraph.api.Entity;
 import org.branchgraph.api.ClusterStatus;
+import org.branchgraph.api.Entity;
+import org.branchgraph.api.Link;
+import org.branchgraph.api.LoadState;
+import org.branchgraph.api.LoadState.Phase;
 import org.branchgraph.api.NodeStatus;
 import org.branchgraph.client.Branch;
+import org.branchgraph.client.BulkLoads;
 import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.LoadOrder;
 import org.branchgraph.client.Transaction;
+import org.branchgraph.client.Values;
+import org.branchgraph.pump.BulkLoad;
+import org.branchgraph.pump.LoadSpool;
+import org.branchgraph.pump.Workers;
 
 /**
- * Writes a basin to a branch. A large one goes into an empty branch as one {@link BulkLoad}, for which
- * each process makes the rows of its ranges of hashes. Otherwise it is committed: all entities and then all links, grouped by their
- * {@link LoadOrder}, so that a commit touches few shards. Until its links have come nothing reaches
- * an entity, so the caller must keep the collector off with a {@link LongRetention}.
+ * Writes a basin to a branch. A large one goes into an empty branch as one {@link BulkLoad}, for
+ * which each process makes the rows of its ranges of hashes. Otherwise it is committed: all
+ * entities and then all links, grouped by their {@link LoadOrder}, so that a commit touches few
+ * shards. Until its links have come nothing reaches an entity, so the caller must keep the
+ * collector off with a {@link LongRetention}.
  */
 final class Loader {
   private static final int WIDTH = 32;
@@ -267,10 +268,7 @@ final class Loader {
       }
       // Neighbours have their shards in common, and would queue there.
       Collections.shuffle(commits);
-      Tasks.forEach(
-          commits.size(),
-          atOnce,
-          i -> work.accept(i, commits.get(i)));
+      Tasks.forEach(commits.size(), atOnce, i -> work.accept(i, commits.get(i)));
     }
   }
 

@@ -7,20 +7,20 @@ import java.util.HashSet;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.branchgraph.client.BulkLoads;
-import org.branchgraph.client.NotFoundException;
-import org.branchgraph.pump.LoadSpool;
-import org.branchgraph.pump.BulkLoad;
-import org.branchgraph.api.LoadState;
 import org.branchgraph.api.CommitInfo;
 import org.branchgraph.api.ImportMarks;
+import org.branchgraph.api.LoadState;
 import org.branchgraph.api.LogRequest;
 import org.branchgraph.client.AlreadyExistsException;
 import org.branchgraph.client.Branch;
+import org.branchgraph.client.BulkLoads;
 import org.branchgraph.client.ConflictException;
 import org.branchgraph.client.ExpiredException;
 import org.branchgraph.client.Isolation;
+import org.branchgraph.client.NotFoundException;
 import org.branchgraph.client.Transaction;
+import org.branchgraph.pump.BulkLoad;
+import org.branchgraph.pump.LoadSpool;
 
 /**
  * The commits of one import, over all its runs. Each is marked with the stamp at which the import

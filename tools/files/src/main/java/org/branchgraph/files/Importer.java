@@ -5,8 +5,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.branchgraph.client.BulkLoads;
 import org.branchgraph.client.Branch;
+import org.branchgraph.client.BulkLoads;
 import org.branchgraph.client.ConflictException;
 import org.branchgraph.client.DeniedException;
 import org.branchgraph.client.InvalidArgumentException;
@@ -99,7 +99,9 @@ public final class Importer {
         progress.note("the branch has the tag %s until this import is finished".formatted(tag));
       }
       boolean isLoaded =
- plan.creations() >= BulkLoads.ROWS_MIN && Ledger.isEmpty(branch) && new PlanWriter(plan, commits, progress).load(scratch);
+          plan.creations() >= BulkLoads.ROWS_MIN
+              && Ledger.isEmpty(branch)
+              && new PlanWriter(plan, commits, progress).load(scratch);
       write(plan, isLoaded);
       if (tagged) {
         untag(tag);

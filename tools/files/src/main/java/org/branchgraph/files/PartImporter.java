@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,21 +26,20 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
-import java.util.Collections;
-import org.branchgraph.client.BulkLoads;
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.pump.Inspector;
-import org.branchgraph.pump.BulkLoad;
-import org.branchgraph.api.LoadState.Phase;
-import org.branchgraph.api.LoadState;
 import org.branchgraph.api.LoadRefusal;
+import org.branchgraph.api.LoadState;
+import org.branchgraph.api.LoadState.Phase;
 import org.branchgraph.client.Branch;
+import org.branchgraph.client.BulkLoads;
 import org.branchgraph.client.DeniedException;
 import org.branchgraph.client.InvalidArgumentException;
 import org.branchgraph.files.ImportOptions.Existing;
 import org.branchgraph.files.ImportOptions.Missing;
+import org.branchgraph.pump.BulkLoad;
+import org.branchgraph.pump.Inspector;
 import org.branchgraph.pump.Inspector.Digest;
 import org.branchgraph.pump.Workers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads a share of the files into an empty branch, while other processes load the rest.
@@ -47,8 +47,8 @@ import org.branchgraph.pump.Workers;
  * <p>The parts go through the same steps, and wait for each other in the {@link Ledger} after each:
  *
  * <p>They check every row, that all files read their columns alike, and that all parts see the same
- * files. Then each sends its rows to one {@link BulkLoad}. Where that cannot be, as during an upgrade
- * or to skip links, they commit them:
+ * files. Then each sends its rows to one {@link BulkLoad}. Where that cannot be, as during an
+ * upgrade or to skip links, they commit them:
  *
  * <ol>
  *   <li>Create the entities. All are kept, so the collector leaves them however long the rest
@@ -126,7 +126,12 @@ public final class PartImporter {
   private final Map<String, String> agreed = new ConcurrentHashMap<>();
 
   private PartImporter(
-      Branch branch, ImportOptions options, Part part, List<InputFile> files, Scratch scratch, Progress progress) {
+      Branch branch,
+      ImportOptions options,
+      Part part,
+      List<InputFile> files,
+      Scratch scratch,
+      Progress progress) {
     this.branch = branch;
     this.part = part;
     this.ledger = Ledger.open(branch);
@@ -135,7 +140,8 @@ public final class PartImporter {
     this.storedKeys = new StoredKeys(before, scratch);
     this.progress = progress;
     this.rows = new PartLoad(options, scratch);
-    this.spools = ledger.get(mark(SENT_LINKS, part.number())).isEmpty() && ledger.get(BY_COMMITS).isEmpty();
+    this.spools =
+        ledger.get(mark(SENT_LINKS, part.number())).isEmpty() && ledger.get(BY_COMMITS).isEmpty();
   }
 
   /**
@@ -155,7 +161,8 @@ public final class PartImporter {
     Set<String> unseenColumns = Sets.newConcurrentHashSet(options.optionalColumns());
     List<InputFile> files = InputFile.all(options, unseenColumns);
     try (var scratch = new Scratch()) {
-      var importer = new PartImporter(branch, options, part, files, scratch, new Progress(progressLines));
+      var importer =
+          new PartImporter(branch, options, part, files, scratch, new Progress(progressLines));
       importer.join(files, settings);
       importer.agreeOnExports(options);
       importer.check(files, options);
@@ -353,7 +360,8 @@ public final class PartImporter {
     finishStep("no row to blame", () -> 0);
     ledger.propose(BY_COMMITS, "true");
     if (!refusal.getMessage().isEmpty()) {
-      progress.note("committing the rows, since they cannot be loaded by files: " + refusal.getMessage());
+      progress.note(
+          "committing the rows, since they cannot be loaded by files: " + refusal.getMessage());
     }
   }
 
@@ -376,7 +384,8 @@ public final class PartImporter {
 
   private String digestAt(long stamp) {
     Inspector inspector = branch.database().inspector();
-    return Iterables.getOnlyElement(inspector.digests(List.of(branch.ref()), stamp).values()).digest();
+    return Iterables.getOnlyElement(inspector.digests(List.of(branch.ref()), stamp).values())
+        .digest();
   }
 
   private Result write(ImportOptions options) {

@@ -3,9 +3,6 @@ package org.branchgraph.files;
 import static org.branchgraph.files.BadValue.quote;
 import static org.branchgraph.files.Graph.ROOT;
 
-import io.grpc.MethodDescriptor;
-import java.time.Duration;
-import org.branchgraph.pump.Remote;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
@@ -82,7 +79,8 @@ final class PartLoad {
                   throw file.error(line, FileLoader.missingEnd(end));
                 }
               }
-              if (repeated.equals(Edits.encode(link).toBuilder().clearProps().clearOrigins().build())) {
+              if (repeated.equals(
+                  Edits.encode(link).toBuilder().clearProps().clearOrigins().build())) {
                 throw file.error(
                     line,
                     "the link from %s to %s is listed twice; give parallel links keys of their own, or import without --part"

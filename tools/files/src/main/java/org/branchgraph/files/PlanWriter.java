@@ -6,14 +6,14 @@ import com.google.common.collect.PeekingIterator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.branchgraph.pump.LoadSpool;
 import org.branchgraph.api.Edit;
 import org.branchgraph.client.AlreadyExistsException;
 import org.branchgraph.client.Isolation;
 import org.branchgraph.client.Transaction;
+import org.branchgraph.pump.LoadSpool;
 
 /** Commits the edits of a plan whose {@link Premises} still hold. */
 final class PlanWriter {

@@ -1,7 +1,5 @@
 package org.branchgraph.core.node;
 
-import org.branchgraph.core.sync.load.LoadDriver;
-import org.branchgraph.core.sync.load.LoadApi;
 import org.branchgraph.core.access.TokenApi;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.branch.BranchApi;
@@ -36,6 +34,8 @@ import org.branchgraph.core.shard.SharedCommitService;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.SyncApi;
 import org.branchgraph.core.sync.SyncJanitor;
+import org.branchgraph.core.sync.load.LoadApi;
+import org.branchgraph.core.sync.load.LoadDriver;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.usage.ActivityApi;
 import org.branchgraph.core.view.ViewReader;

@@ -6,22 +6,17 @@ import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Range;
-import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import org.branchgraph.core.shard.load.Deposits;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Span;
-import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.ReplicatedLog;
 import org.branchgraph.core.log.StateMachine;
@@ -40,6 +35,7 @@ import org.branchgraph.core.shard.cache.ReplicaRows;
 import org.branchgraph.core.shard.cache.RowCache;
 import org.branchgraph.core.shard.leader.Proposer;
 import org.branchgraph.core.shard.leader.ShardLeader;
+import org.branchgraph.core.shard.load.Deposits;
 import org.branchgraph.core.shard.read.EraCheck;
 import org.branchgraph.core.shard.read.ReplicaReads;
 import org.branchgraph.core.shard.read.ReplicaRecords;
@@ -55,7 +51,6 @@ import org.branchgraph.core.shard.state.ShardState;
 import org.branchgraph.core.shard.witness.Notices;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
-import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
 import org.jspecify.annotations.Nullable;
@@ -154,41 +149,6 @@ public final class Replica implements StateMachine {
     reads = new ReplicaReads(this, lane, records, locks, types, watches, eraCheck);
     state.load();
     deposits.open(id, state);
-  }
-
-  /** Writes the state from which a new cluster's shard starts. Flush before opening it. */
-  public static void found(Store store, Shard shard, int layer, Version first, int clusterVersion) {
-    long stamp = shard.getBornAt();
-    Batch batch = new Batch();
-    ShardState.found(
-        batch,
-        Progress.newBuilder()
-            .setShard(shard)
-            .setClosed(stamp)
-            .setCeiling(stamp)
-            .setVersion(clusterVersion));
-    long position = Keys.position(layer, first.getKey());
-    if (holds(shard, position)) {
-      StoredValues.put(batch, layer, first, stamp);
-    }
-    store.write(batch);
-  }
-
-  /** The shards that the store has state of, as they are now. */
-  public static List<Shard> stored(Store store) {
-    List<Shard> shards = new ArrayList<>();
-    byte[] end = KeyRange.ofGroup(KeyRange.NODE_GROUP).from();
-    try (Cursor cursor = store.scan(new KeyRange(Column.META, KeyRange.ofGroup(1).from(), end))) {
-      while (cursor.valid()) {
-        int id = Ints.fromByteArray(cursor.key());
-        byte[] progress = store.get(Column.META, new MetaKeys(id).progress());
-        if (progress != null) {
-          shards.add(Protos.parse(Progress.parser(), progress).getShard());
-        }
-        cursor.seek(KeyRange.ofGroup(id).to());
-      }
-    }
-    return shards;
   }
 
   void start(
@@ -495,11 +455,8 @@ public final class Replica implements StateMachine {
   /** A majority has the rows that this replica lacks, and one of them will send its state. */
   private void giveUp(List<KeyRange> held) {
     Invariants.check(leader == null, "a leader has all runs before it seals a load");
-    Batch batch = new Batch();
-    held.forEach(batch::clear);
-    batch.put(Column.META, KeyRange.damageMark(id), new byte[0]);
     restoring();
-    store.write(batch);
+    StoredShards.markDamaged(store, id, held);
   }
 
   /** For when the store has changed behind the replica's back. */

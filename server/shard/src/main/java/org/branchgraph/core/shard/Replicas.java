@@ -10,8 +10,6 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import org.branchgraph.core.shard.load.LoadService;
-import org.branchgraph.core.shard.load.Deposits;
 import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Span;
@@ -27,6 +25,8 @@ import org.branchgraph.core.shard.cache.RowCache;
 import org.branchgraph.core.shard.leader.IdChecks;
 import org.branchgraph.core.shard.leader.PrepareRecovery;
 import org.branchgraph.core.shard.leader.ShardLeader;
+import org.branchgraph.core.shard.load.Deposits;
+import org.branchgraph.core.shard.load.LoadService;
 import org.branchgraph.core.shard.read.EraCheck;
 import org.branchgraph.core.shard.read.PointReads;
 import org.branchgraph.core.shard.read.TypeLists;
@@ -91,7 +91,7 @@ public final class Replicas {
     this.clock = clock;
     this.listener = listener;
 
-    router.findReplicasWith(replicas::get, () -> Replica.stored(store));
+    router.findReplicasWith(replicas::get, () -> StoredShards.all(store));
     Outcomes outcomes = new Outcomes(router);
     recovery = new PrepareRecovery(rpc, clock, outcomes);
     idChecks = new IdChecks(rpc.lane(), outcomes);

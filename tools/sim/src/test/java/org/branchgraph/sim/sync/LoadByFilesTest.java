@@ -159,7 +159,8 @@ class LoadByFilesTest {
           assertThat(state.getRefusal().getMissingIdsList())
               .isEqualTo(dangles ? List.of("nobody") : List.of());
           assertThat(site.digest("main")).isEqualTo(empty);
-          site.world.await("no row to be left", 30_000, () -> storedIds(site).equals(Set.of("root")));
+          site.world.await(
+              "no row to be left", 30_000, () -> storedIds(site).equals(Set.of("root")));
           assertThat(log(site)).hasSize(1);
 
           commitToTwin(site, rows);
@@ -328,7 +329,9 @@ class LoadByFilesTest {
               world,
               () -> node.host().store().setRoom(new Room(1L << 30, 0, 0)),
               () -> node.host().store().setRoom(Room.ENDLESS));
-      case 5 -> site.cluster.splitAt(Keys.firstPosition(site.branch("main").id()) + world.random().nextLong(1, 1L << 32));
+      case 5 ->
+          site.cluster.splitAt(
+              Keys.firstPosition(site.branch("main").id()) + world.random().nextLong(1, 1L << 32));
       default -> move(site, shard);
     }
   }
@@ -339,7 +342,9 @@ class LoadByFilesTest {
         .map(node -> MoveRequest.newBuilder().setShard(shard.getId()).setTo(node.name()))
         .map(move -> move.setFrom(site.world.pick(shard.getReplicasList())).build())
         .forEach(
-            move -> ClientError.codeOf(() -> site.client.callOnce(ClusterGrpc.getMoveReplicaMethod(), move)));
+            move ->
+                ClientError.codeOf(
+                    () -> site.client.callOnce(ClusterGrpc.getMoveReplicaMethod(), move)));
   }
 
   private static void forAWhile(World world, Runnable fault, Runnable end) {

@@ -5,12 +5,14 @@ import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.MessageLite;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.branchgraph.core.catalog.Shard;
@@ -186,12 +188,13 @@ public final class LoadService {
       return List.of();
     }
     Predicate<Promise<R>> succeeded =
-        call -> call != null && call.isDone() && call.failure() == null && isGood.test(call.await());
+        call ->
+            call != null && call.isDone() && call.failure() == null && isGood.test(call.await());
     Deadline grace = lane.deadline(GRACE_MILLIS);
     while (true) {
       leader.requireLeading();
       List<String> lagging = replica.log().lagging().stream().map(Member::getNode).toList();
-      List<String> awaited = calls.keySet().stream().filter(n -> !calls.get(n).isDone()).toList();
+      Set<String> awaited = Maps.filterValues(calls, call -> !call.isDone()).keySet();
       if (replica.log().voters().isQuorum(voter -> succeeded.test(calls.get(voter.getNode())))) {
         if (grace.passed() || lagging.containsAll(awaited)) {
           return calls.values().stream().filter(succeeded).map(Promise::await).toList();

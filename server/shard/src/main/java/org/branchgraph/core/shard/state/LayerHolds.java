@@ -2,12 +2,12 @@ package org.branchgraph.core.shard.state;
 
 import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 
-import org.branchgraph.core.shard.ShardLoad;
 import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.shard.LayerHold;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.Rewrite;
+import org.branchgraph.core.shard.ShardLoad;
 
 /**
  * The rules of a {@link LayerHold}, under which one commit of any size is written in pieces. A hold

@@ -91,8 +91,8 @@ public final class LoadApi {
             update -> {
               LoadJob last = LoadJobs.on(update, branch.getId());
               if (last != null
- && isNamed(last, branch, name)
- && !(request.getAnew() && LoadJobs.phase(last) == Phase.UNDONE)) {
+                  && isNamed(last, branch, name)
+                  && !(request.getAnew() && LoadJobs.phase(last) == Phase.UNDONE)) {
                 return last;
               } else if (last != null && !LoadJobs.hasEnded(last)) {
                 throw ALREADY_EXISTS.because(
@@ -141,7 +141,8 @@ public final class LoadApi {
     LoadName name = request.getName();
     Branch branch = writable(caller, name, deadline);
     if (request.getUndo()) {
-      return awaitDriver(undo(branch, name, LoadJobs.because("it was given up"), deadline), deadline);
+      return awaitDriver(
+          undo(branch, name, LoadJobs.because("it was given up"), deadline), deadline);
     }
     LoadJob job =
         Retries.update(

@@ -5,6 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -80,7 +81,8 @@ public final class LoadDriver {
                 done -> {
                   driven.remove(job.getLayer());
                   if (done.failure() instanceof Failure failure) {
-                    LOG.info("The load into layer {} waits: {}", job.getLayer(), failure.getMessage());
+                    LOG.info(
+                        "The load into layer {} waits: {}", job.getLayer(), failure.getMessage());
                   }
                 });
       }
@@ -102,7 +104,7 @@ public final class LoadDriver {
       catalog.change(
           deadline,
           update -> {
-            if (job.equals(LoadJobs.on(update, job.getLayer()))) {
+            if (Objects.equals(job, LoadJobs.on(update, job.getLayer()))) {
               update.remove(LoadJobs.TABLE, Integer.toString(job.getLayer()));
             }
           });
@@ -120,7 +122,9 @@ public final class LoadDriver {
       }
       case CHECKING -> check(job, deadline);
       case COMMITTING -> {
-        tell(command(job, Step.SHOW).setAuthor(job.getAuthor()).setMessage(job.getMessage()), deadline);
+        tell(
+            command(job, Step.SHOW).setAuthor(job.getAuthor()).setMessage(job.getMessage()),
+            deadline);
         move(job, deadline, _ -> LoadJobs.in(Phase.COMMITTED, job));
       }
       case UNDOING -> {
@@ -148,14 +152,20 @@ public final class LoadDriver {
         return;
       }
     }
-    String message = "'%s' holds more than root, or is being merged into".formatted(branch.getName());
+    String message =
+        "'%s' holds more than root, or is being merged into".formatted(branch.getName());
     refuse(job, LoadJobs.because(message).setBranchInUse(true), deadline);
   }
 
   /** The catalog has it first, so that two drivers tell the same. 0 if the load has moved on. */
   private long chooseStamp(LoadJob job, Branch branch, Deadline deadline) {
     long latest = views.barrier(List.of(branch), deadline);
-    move(job, deadline, now -> now.toBuilder().setChosenStamp(now.getChosenStamp() == 0 ? latest : now.getChosenStamp()));
+    move(
+        job,
+        deadline,
+        now ->
+            now.toBuilder()
+                .setChosenStamp(now.getChosenStamp() == 0 ? latest : now.getChosenStamp()));
     LoadJob now = LoadJobs.on(catalog.view(), job.getLayer());
     return now != null && isAsFar(now, job) ? now.getChosenStamp() : 0;
   }
@@ -181,9 +191,11 @@ public final class LoadDriver {
     if (tallies.stream().anyMatch(Tally::getBroken)) {
       refusal.setMessage("rows were lost, or a row was sent twice with different values");
     } else if (entities != job.getEntities() || links != job.getLinks()) {
-      refusal.setMiscounted(true).setMessage(
-          "%s entities and %s links were sent, but the branch got %s and %s"
-              .formatted(job.getEntities(), job.getLinks(), entities, links));
+      refusal
+          .setMiscounted(true)
+          .setMessage(
+              "%s entities and %s links were sent, but the branch got %s and %s"
+                  .formatted(job.getEntities(), job.getLinks(), entities, links));
     } else if (!missing.isEmpty()) {
       refusal.setMessage("a link names '%s', which has no row".formatted(missing.getFirst()));
       refusal.addAllMissingIds(missing);
@@ -200,7 +212,7 @@ public final class LoadDriver {
     catalog.change(
         deadline,
         update -> {
-          if (job.equals(LoadJobs.on(update, job.getLayer()))
+          if (Objects.equals(job, LoadJobs.on(update, job.getLayer()))
               && LoadJobs.branchOf(update, job) instanceof Branch branch
               && branch.getDeletedAt() == 0) {
             Attribution.record(update, job.getLayer(), job.getState().getStamp(), job.getAuthor());

@@ -91,8 +91,8 @@ final class RunEncoder {
     }
   }
 
-  private static <M extends MessageLite> M next(
-      CodedInputStream in, Parser<M> parser) throws IOException {
+  private static <M extends MessageLite> M next(CodedInputStream in, Parser<M> parser)
+      throws IOException {
     return in.readMessage(parser, ExtensionRegistryLite.getEmptyRegistry());
   }
 
