@@ -342,6 +342,8 @@ public final class PartImporter {
     if (state.getPhase() != Phase.COMMITTED) {
       turnToCommits(state.getRefusal());
       return null;
+    } else if (entities > 0) {
+      ledger.propose(HAS_ENTITIES, "true");
     }
     finishLoad();
     return new Result(entities, Long.parseLong(ledger.require(mark(SENT_LINKS, part.number()))));
