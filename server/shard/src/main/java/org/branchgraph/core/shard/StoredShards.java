@@ -1,6 +1,5 @@
 package org.branchgraph.core.shard;
 
-
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.List;
