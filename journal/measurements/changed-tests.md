@@ -711,3 +711,4 @@ The reader made one change of its own: `UnlistedSplitTest` asks a fixed node for
 | `HotForksTest` | Still marked, for [another cause](../bugs/overload/hot-shards-pass-from-machine-to-machine.md). It plays three seeds, since some pass |
 | `torture --disconnected`, the stamp of a pipelined strong transaction | It may be withheld, as the guarantees allow beside a silent shard. One that is shown is judged as before, and without that option nothing has changed |
 | `DeadNodeTest.withoutASilentMachine…` | Stricter: the node that comes back is now kept from the catalog while it reads |
+| `PartsTest.aFileThatChangesWhileItsPartWaitsIsRefused` | Stricter: the refused import now leaves only root, since it [loads by files](../design/loading-by-files.md) |
