@@ -33,7 +33,7 @@ Before the change of inlining, the optimizing compiler had 42% of the simulation
 
 ## What is left
 
-- Starting nodes took about 28% of the real clusters' time. They now start from [the archive of classes](start-up.md#nodes-too), which saves a third of that. The first full run with it took 1,155 s beside other work, against 1,381 s alone before.
+- Starting nodes took about 28% of the real clusters' time. They now start from [the archive of classes](start-up.md#nodes-too), which saves a third of that. A full run with it took 782 s alone, against 1,381 s before. Not all of that is the archive: the machines differ.
 - A few classes are too long for one JVM: `CampaignTest`, `ContainmentTest`, `MergeTwinsTest`, `HotForksTest`, `HotEntityTest` and `ExtremeJobsTest`. They must be divided before more cores help.
 - Many tests of `tools/cli` start a cluster of their own without injecting a fault.
 - The simulation's profile is flat. Its largest item, the checks of the consensus, takes 8%.

@@ -74,6 +74,8 @@ public final class Nemesis {
   private final List<Episode> episodes = new ArrayList<>();
   private final List<Promise<Done>> underWay = new ArrayList<>();
   private final Set<SimNode> occupied = new HashSet<>();
+  private final Set<SimNode> powerless = new HashSet<>();
+  private final List<Long> bootMillis = new ArrayList<>();
   private @Nullable SimNode unrepaired;
   private @Nullable SimNode restored;
   private long calmFromMillis = Long.MAX_VALUE;
@@ -128,6 +130,11 @@ public final class Nemesis {
     return List.copyOf(episodes);
   }
 
+  /** When machines came back from a loss of power. */
+  public List<Long> bootMillis() {
+    return List.copyOf(bootMillis);
+  }
+
   private void strikeEvery(long meanGapMillis) {
     world.sleep(world.random().nextLong(2 * meanGapMillis));
     while (!stopped) {
@@ -143,8 +150,8 @@ public final class Nemesis {
     }
     LOG.info("{} begins ({})", fault, node);
     switch (fault) {
-      case CRASH -> alone(node, () -> forAWhile(() -> crash(List.of(node)), node::start));
-      case POWER_CUT -> forAWhile(this::crashAll, () -> cluster.nodes().forEach(SimNode::start));
+      case CRASH -> alone(node, () -> forAWhile(() -> crash(List.of(node)), () -> start(node)));
+      case POWER_CUT -> forAWhile(this::crashAll, () -> cluster.nodes().forEach(this::start));
       case RESTART -> alone(node, () -> forAWhile(node::stop, node::start));
       case WIPE -> alone(node, () -> loseDisk(node, () -> forAWhile(node::wipe, node::start)));
       case WIPE_TWICE -> alone(node, () -> loseDisk(node, () -> wipeTwice(node)));
@@ -197,7 +204,19 @@ public final class Nemesis {
 
   /** Either their processes or their machines. */
   private void crash(List<SimNode> nodes) {
-    nodes.forEach(world.chance(0.5) ? SimNode::crash : SimNode::cutPower);
+    if (world.chance(0.5)) {
+      nodes.forEach(SimNode::crash);
+    } else {
+      nodes.forEach(SimNode::cutPower);
+      powerless.addAll(nodes);
+    }
+  }
+
+  private void start(SimNode node) {
+    node.start();
+    if (powerless.remove(node)) {
+      bootMillis.add(world.millis());
+    }
   }
 
   /** One disk at a time, since losing two of three is more than any store survives. */
@@ -332,7 +351,7 @@ public final class Nemesis {
     ClientError.codeOf(() -> reshape(Fault.MOVE));
     SimNode joiner = awaitLearner(cluster.nodes());
     SimNode node = joiner != null && world.chance(0.5) ? joiner : other;
-    alone(node, () -> forAWhile(() -> crash(List.of(node)), node::start));
+    alone(node, () -> forAWhile(() -> crash(List.of(node)), () -> start(node)));
   }
 
   /** Returns the node of a joining member at about its promotion, or null if none joins soon. */
@@ -384,7 +403,7 @@ public final class Nemesis {
     long error = world.pick(List.of(3_000L, 45_000L, 10_000_000L)) * (world.chance(0.5) ? 1 : -1);
     node.host().setClockError(error);
     if (world.chance(0.5)) {
-      alone(node, () -> forAWhile(() -> crash(List.of(node)), node::start));
+      alone(node, () -> forAWhile(() -> crash(List.of(node)), () -> start(node)));
     }
     forAWhile(() -> {}, () -> node.host().setClockError(0));
     clockIsWild = false;

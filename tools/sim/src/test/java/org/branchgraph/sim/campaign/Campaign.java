@@ -78,6 +78,7 @@ final class Campaign {
   private final Garbage garbage;
   private final List<Promise<Done>> users = new ArrayList<>();
   private List<Episode> episodes = List.of();
+  private final List<Long> bootMillis = new ArrayList<>();
   private int scenarios;
   private boolean over;
 
@@ -118,6 +119,7 @@ final class Campaign {
     world.sleep(STORM_MILLIS);
     nemeses.forEach(Nemesis::stop);
     episodes = nemesis.episodes();
+    bootMillis.addAll(nemesis.bootMillis());
     demandProgress();
     over = true;
     Promise.awaitAll(users);
@@ -314,7 +316,15 @@ final class Campaign {
     List<Episode> trouble = troubleAround(tx);
     trouble.removeIf(episode -> HARMLESS.contains(episode.fault()));
     return trouble.isEmpty()
-        || (trouble.size() == 1 && OF_ONE_NODE.contains(trouble.getFirst().fault()));
+        || (trouble.size() == 1
+            && OF_ONE_NODE.contains(trouble.getFirst().fault())
+            && !anotherBootedDuring(trouble.getFirst(), tx));
+  }
+
+  /** Its replicas wait for the node that is away, so it is in trouble for as long. */
+  private boolean anotherBootedDuring(Episode away, Recorded tx) {
+    long until = Math.min(away.toMillis(), tx.answeredMillis);
+    return bootMillis.stream().anyMatch(boot -> away.fromMillis() < boot && boot < until);
   }
 
   private List<Episode> troubleAround(Recorded tx) {
