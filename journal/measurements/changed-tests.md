@@ -721,4 +721,4 @@ A model that wrote none of these changes read them all.
 | `ContainmentTest.aMachineWithPackedLeadersFreezes` | Marked anew, for a jam on the successor's machine. The same seed has missed the edit p99 and, after later fixes, the strong one instead, so the mark was moved to that. It excuses any strong p99, also after the return. The checks of the slowest edit, which it was marked for before, now come first and count |
 | `CarrierTest` | Its command has a worker for each partner node, where it had four. **Weaker** in the case with crashes, which has three; its assertions are unchanged |
 | The campaign's studies | After a quarantine, a study may end at [one new refusal](../bugs/merge/older-base-hides-a-conflict.md). Any other error still fails the run, and the judge is unchanged |
-| The campaign's bound on weak lag | It must hold while only one node is in trouble. On seed 132 two others had booted while that one was away, over 5 s before a read, so their shard still waited for it, and the read said that it was 17.5 s old. [The guarantees](../../docs/reference/guarantees.md#p4-weak-reads-are-recent-and-survive-partitions) allow that. A boot during another node's trouble now counts as trouble for as long. The read must still report its age. The seed's run is unchanged |
+| The campaign's bound on weak lag | It must hold while only one node is in trouble. On seed 132 two others had booted while that one was away, over 5 s before a read, so their shard still waited for it, and the read said that it was 17.5 s old. [The guarantees](../../docs/reference/guarantees.md#p4-weak-reads-are-recent-and-survive-partitions) allow that. A boot while another node is stopped now counts as trouble until that is back. The read must still report its age, and the seed's run is unchanged. A second reader agreed that the test was wrong, and had the excuse narrowed to nodes that are really down. **Weaker:** in such a spell, branches with no waiting shard are excused too, and so is the check of a steady snapshot's stamp |

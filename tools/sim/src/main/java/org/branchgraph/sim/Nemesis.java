@@ -130,7 +130,7 @@ public final class Nemesis {
     return List.copyOf(episodes);
   }
 
-  /** When machines came back from a loss of power. */
+  /** When machines came back from a loss of power while another node was down. */
   public List<Long> bootMillis() {
     return List.copyOf(bootMillis);
   }
@@ -214,7 +214,7 @@ public final class Nemesis {
 
   private void start(SimNode node) {
     node.start();
-    if (powerless.remove(node)) {
+    if (powerless.remove(node) && !cluster.nodes().stream().allMatch(SimNode::isUp)) {
       bootMillis.add(world.millis());
     }
   }

@@ -54,6 +54,7 @@ final class Campaign {
       Set.of(SPLIT, MOVE, CLOCK_SKEW, Fault.NEW_NODE, Fault.RETIREMENT);
   private static final Set<Fault> OF_THE_PARTNER =
       Set.of(CRASH, PAUSE, SPLIT, MOVE, Fault.POWER_CUT);
+  private static final Set<Fault> STOP_A_NODE = Set.of(CRASH, RESTART);
   private static final Set<Fault> OF_ONE_NODE =
       Set.of(
           CRASH,
@@ -324,7 +325,8 @@ final class Campaign {
   /** Its replicas wait for the node that is away, so it is in trouble for as long. */
   private boolean anotherBootedDuring(Episode away, Recorded tx) {
     long until = Math.min(away.toMillis(), tx.answeredMillis);
-    return bootMillis.stream().anyMatch(boot -> away.fromMillis() < boot && boot < until);
+    return STOP_A_NODE.contains(away.fault())
+        && bootMillis.stream().anyMatch(boot -> away.fromMillis() < boot && boot < until);
   }
 
   private List<Episode> troubleAround(Recorded tx) {
