@@ -19,6 +19,7 @@
 | [frame-of-flagged-fork-halts-nodes](frame-of-flagged-fork-halts-nodes.md) | A frame of a fork with flagged garbage halted every node |
 | [frames-of-a-fork-chain-exhaust-heap](frames-of-a-fork-chain-exhaust-heap.md) | Frames at the end of a chain of forks killed the nodes |
 | [half-regions-exhaust-heap](half-regions-exhaust-heap.md) | A query over props of half a megabyte ended a majority |
+| [budget-meets-the-guard](budget-meets-the-guard.md) | On a small heap, a request within its budget raised the alarm |
 | [heap-guard-blames-the-harmless](heap-guard-blames-the-harmless.md) | At a full heap, harmless scans and open transactions got a final error |
 | [heartbeats-behind-backlog](heartbeats-behind-backlog.md) | A lane with a backlog lost its leaderships |
 | [heavy-commit-is-resent](heavy-commit-is-resent.md) | A commit that was too heavy for a node was sent again until the timeout |

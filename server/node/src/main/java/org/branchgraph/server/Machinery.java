@@ -35,6 +35,8 @@ record Machinery(
     HeapBudget heap,
     VmGeneration generation)
     implements Closeable {
+  /** A node with nothing to do keeps 27 to 41 MiB alive. */
+  private static final long OWN_HEAP_BYTES = 48 << 20;
 
   /** The store's native library must have been loaded. The lanes are not started. */
   static Machinery open(
@@ -51,7 +53,7 @@ record Machinery(
     Lanes lanes = new Lanes(laneCount, cores);
     Pacer pacer =
         new Pacer(lanes.all(), ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
-    HeapBudget heap = new HeapBudget(Runtime.getRuntime().maxMemory());
+    HeapBudget heap = new HeapBudget(Runtime.getRuntime().maxMemory(), OWN_HEAP_BYTES);
     Transport transport =
         new Transport(
             address.forPeers(),

@@ -56,6 +56,7 @@ public final class HeapBudget {
 
   private final long heapBytes;
   private final long limit;
+  private final long accountLimit;
   private final long sharedLimit;
   private final long seniorLimit;
   private final AtomicLong held = new AtomicLong();
@@ -72,6 +73,15 @@ public final class HeapBudget {
   private volatile @Nullable Alarm alarm;
 
   public HeapBudget(long heapBytes) {
+    this(heapBytes, 0);
+  }
+
+  /**
+   * @param ownBytes what the process needs of the heap with no work at all
+   */
+  public HeapBudget(long heapBytes, long ownBytes) {
+    // A request that stays within its limit must not raise the alarm, which comes at four fifths.
+    accountLimit = Math.clamp(heapBytes / 4 * 3 - ownBytes, heapBytes / 4, heapBytes / 8 * 5);
     this.heapBytes = heapBytes;
     largeReads = new ReplyRoom(heapBytes);
     entityReads = new ReplyRoom(heapBytes);
@@ -86,7 +96,7 @@ public final class HeapBudget {
 
   /** The most that one request may need, with its transaction. */
   public long accountLimit() {
-    return heapBytes / 8 * 5;
+    return accountLimit;
   }
 
   public long heldBytes() {

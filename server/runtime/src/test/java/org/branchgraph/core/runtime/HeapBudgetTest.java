@@ -12,6 +12,15 @@ class HeapBudgetTest {
   private final HeapBudget budget = new HeapBudget(512 * MIB);
 
   @Test
+  void theLargestRequestAndTheNodeItselfStayBelowTheAlarm() {
+    for (long heap = 128 * MIB; heap <= 8192 * MIB; heap += 32 * MIB) {
+      long limit = new HeapBudget(heap, 48 * MIB).accountLimit();
+      assertThat(limit + 48 * MIB).isLessThanOrEqualTo(heap / 4 * 3);
+      assertThat(limit == heap / 8 * 5).isEqualTo(heap >= 384 * MIB);
+    }
+  }
+
+  @Test
   void whatCouldNeverFitIsToldToSplit() {
     Account account = budget.open();
     account.keep(200 * MIB);
