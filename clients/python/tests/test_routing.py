@@ -12,7 +12,7 @@ from stub_node import StubServer
 from branchgraph import Branch, Unavailable, _nodes, _pace, connect
 from branchgraph._nodes import Attempts
 from branchgraph.v1 import branches_pb2, graph_pb2
-from branchgraph.v1.transactions_pb2 import Committed, Replies, Reply, Requests
+from branchgraph.v1.transactions_pb2 import Committed, Replies, Reply, Requests, ShutOutNodes
 
 OVERLOADED = graph_pb2.Problem(code=graph_pb2.UNAVAILABLE, overloaded=True, message="overloaded")
 CUT_OFF = graph_pb2.Problem(code=graph_pb2.UNAVAILABLE, cut_off=True, message="cut off")
@@ -25,6 +25,8 @@ class Stub:
         self.batches: list[Requests] = []
         self.problem: graph_pb2.Problem | None = None
         self.partners: list[str] = []
+        self.shut_out: ShutOutNodes | None = None
+        self.sessions = 0
         self.queued_millis = 0
         self.cut_off = False
         self.needs_after_cut = False
@@ -35,7 +37,8 @@ class Stub:
         return sum(len(batch.requests) for batch in self.batches)
 
     def _session(self, batches: Iterator[Requests]) -> Iterator[Replies]:
-        yield Replies(partners=self.partners)
+        self.sessions += 1
+        yield Replies(partners=self.partners, shut_out=self.shut_out)
         for batch in batches:
             if batch.requests:
                 self.batches.append(batch)
@@ -197,3 +200,27 @@ def test_a_weak_query_that_no_node_serves_fresh_tells_of_the_cut(stubs: list[Stu
     assert list(led_by_first(stubs).query("MATCH (n) RETURN n", isolation="weak", timeout=20)) == []
     asked = [each.begin for stub in stubs for batch in stub.batches for each in batch.requests]
     assert not any(begin.after_cut and begin.fresh_only for begin in asked)
+
+
+def test_a_node_that_is_shut_out_gets_no_token_until_a_later_list_lacks_it(
+    stubs: list[Stub],
+) -> None:
+    informed, behind, later, retired = stubs[:4]
+    informed.shut_out = ShutOutNodes(catalog_version=7, client_addresses=[retired.address])
+    behind.shut_out = ShutOutNodes(catalog_version=6)
+    later.shut_out = ShutOutNodes(catalog_version=8)
+    nodes = led_by_first(stubs[:4])._nodes
+
+    def greet(stub: Stub) -> None:
+        nodes._by_address[stub.address].session().await_greeting(time.monotonic() + 60, 60)
+
+    greet(informed)
+    greet(behind)
+    with pytest.raises(Unavailable, match="no longer trusted"):
+        greet(retired)
+    assert retired.sessions == 0
+    assert retired.address not in nodes._trusted()
+
+    greet(later)
+    greet(retired)
+    assert retired.sessions == 1

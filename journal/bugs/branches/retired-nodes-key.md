@@ -18,6 +18,12 @@ The same model found a deadlock. A node that had missed `retire --cancel` refuse
 
 **Cost.** A look at a set for each frame, not timed. A host that comes back needs a new certificate. A node of release 0.4.0 ignores the new fields, and refuses nobody.
 
-**Limits.** A retired node that still runs stays a member, since it may hold clients' transactions and must sign off. A host whose nodes never ran this release has no number on record. Clients check only the authority and the host's name. Telling them the serial numbers was not built: it would not protect a program that dials the retired host first, and Python's gRPC library has no hook to look at a certificate before a call sends its token. A running client also keeps every address that it has learned, so only a restart makes it forget the host. `RetiredKeyTest.aClientThatHasHeardFromTheClusterSendsItsTokenToNoKeyThatIsShutOut` is marked for that.
+**Limits.** A retired node that still runs stays a member, since it may hold clients' transactions and must sign off. A host whose nodes never ran this release has no number on record.
+
+**Clients.** They check only the authority and the host's name, and kept every address that they had learned. The plan to tell them the serial numbers was put off twice, since Python's gRPC library has no hook to look at a certificate before a call sends its token.
+The way out was to see that a stolen key passes the check of names only at its own host's address. So nodes now name the shut-out addresses, and both clients refuse to dial those. The list carries the catalog's version,
+since a node with an old catalog must not clear it, while a host that returns with a new key must drop out of it. It goes once to each session and again when it changes, and a cluster that has shut out no key sends nothing.
+A program whose `client.json` still lists the host, and which dials it first, has heard nothing yet. No message can reach it in time, so that is a stated limit.
+`RetiredKeyTest.aClientThatHasHeardFromTheClusterSendsItsTokenToNoKeyThatIsShutOut` had been marked as failing, and Python's `test_a_node_that_is_shut_out_gets_no_token_until_a_later_list_lacks_it` has the versions.
 
 **Test.** `RetiredKeyTest` on real processes, and `TransportTest.aRetiredKeyNeitherSendsNorReceivesButIsToldSo`. In `ShutOutNodesTest`, `onceItHasStoppedNeitherACancelNorAnOutageOfTheCatalogLetsTheKeyIn` and `aKeyStaysInServiceWhileItsRetiredNodeRuns`.

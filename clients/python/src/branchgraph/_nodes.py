@@ -22,7 +22,7 @@ from branchgraph._pace import RetryBudget
 from branchgraph._pipeline import Pipeline
 from branchgraph._session import SILENT_AFTER, SLOW, M, Session
 from branchgraph.v1 import cluster_pb2
-from branchgraph.v1.transactions_pb2 import Replies
+from branchgraph.v1.transactions_pb2 import Replies, ShutOutNodes
 
 _PROBE_GAP = 0.5
 _SHUN_TIME = 5.0
@@ -135,10 +135,12 @@ class Node:
         session = self._session
         return session is not None and (session.end is not None or self._is_silent(session))
 
-    def close(self) -> None:
+    def sessions(self) -> list[Session]:
         with self._lock:
-            sessions = [self._session, *self._on_lanes.values()]
-        for session in filter(None, sessions):
+            return list(filter(None, [self._session, *self._on_lanes.values()]))
+
+    def close(self) -> None:
+        for session in self.sessions():
             session.close(InvalidArgument(_CLOSED))
 
 
@@ -152,6 +154,8 @@ class Nodes:
         self.sequence = itertools.count(1)
         self._process = os.getpid()
         self._reconnecting = threading.Lock()
+        self._shut_out = ShutOutNodes()
+        self._learning = threading.Lock()
         self._by_address = {address: Node(address, self) for address in config.nodes}
         # Serves whatever has no better place, so that a small client needs one connection.
         self._home = _random.choice(list(self._by_address.values()))
@@ -164,8 +168,11 @@ class Nodes:
 
         Errors end up in logs and job queues, so it lacks the token.
         """
-        config = replace(self.config.without_token(), nodes=tuple(self._by_address))
+        config = replace(self.config.without_token(), nodes=self._trusted())
         return Nodes, (config,), {"closed": True}
+
+    def _trusted(self) -> tuple[str, ...]:
+        return tuple(each for each in list(self._by_address) if not self.is_shut_out(each))
 
     def require_own_process(self) -> None:
         if self._process != os.getpid():  # Its commits' ids would also be the parent's.
@@ -212,10 +219,24 @@ class Nodes:
         """Takes in what a node says of itself, and of others, which may outlast the config's."""
         for other in replies.nodes:
             self._named(other)
+        if replies.HasField("shut_out"):
+            self._hear_of(replies.shut_out)
         if replies.partners:
             self._by_address[address].partners = replies.partners[:]
         if replies.queued_millis > _LONG_QUEUE_MILLIS:
             self.pipeline.hold_back()
+
+    def _hear_of(self, shut_out: ShutOutNodes) -> None:
+        with self._learning:
+            if shut_out.catalog_version > self._shut_out.catalog_version:
+                self._shut_out = shut_out
+        for node in filter(None, map(self._by_address.get, shut_out.client_addresses)):
+            for session in node.sessions():
+                session.end_if_shut_out()
+
+    def is_shut_out(self, address: str) -> bool:
+        """Its certificate still passes TLS's checks, so only this keeps the token from it."""
+        return address in self._shut_out.client_addresses
 
     def keep_in_touch(self) -> None:
         """Only an open session tells of new nodes, so an idle client must not be left without."""
@@ -241,7 +262,7 @@ class Nodes:
         if not self.closed:
             yield self
             return
-        stand_in = Nodes(replace(self.config.with_token(), nodes=tuple(self._by_address)))
+        stand_in = Nodes(replace(self.config.with_token(), nodes=self._trusted()))
         try:
             yield stand_in
         finally:

@@ -53,6 +53,8 @@ class Cluster(Protocol):
 
     def has_healthy_partner(self, address: str) -> bool: ...
 
+    def is_shut_out(self, address: str) -> bool: ...
+
     def learn(self, address: str, replies: Replies) -> None: ...
 
     def keep_in_touch(self) -> None: ...
@@ -136,11 +138,17 @@ class Session:
         opening = OpenSession(token=config.token, lane=self._lane, pinger=self._channel.pinger)
         try:
             keep(self)
+            self.end_if_shut_out()
             self._stream.open(config.ca, opening.SerializeToString())
         except BaseException:
             self._stream.abort(NodeLost.at(self.address, "a call was interrupted"))
             raise
         return self
+
+    def end_if_shut_out(self) -> None:
+        if self._cluster.is_shut_out(self.address):
+            cause = "it has retired, and its key is no longer trusted"
+            self._stream.abort(NodeLost.at(self.address, cause))
 
     @property
     def end(self) -> Error | None:

@@ -67,6 +67,8 @@ class Stream:
 
     def open(self, ca: str, opening: bytes) -> None:
         self._sender.start()
+        if self.end is not None:
+            return
         self._reader = threading.Thread(
             target=self._read_all, args=(ca, opening), name="branchgraph-read", daemon=True
         )

@@ -219,7 +219,7 @@ class ParallelLinks(_message.Message):
     def __init__(self, type: _Optional[str] = ..., other_end: _Optional[str] = ...) -> None: ...
 
 class Replies(_message.Message):
-    __slots__ = ["cut_off", "draining", "end", "nodes", "now", "partners", "queued_millis", "replies"]
+    __slots__ = ["cut_off", "draining", "end", "nodes", "now", "partners", "queued_millis", "replies", "shut_out"]
     CUT_OFF_FIELD_NUMBER: _ClassVar[int]
     DRAINING_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
@@ -228,6 +228,7 @@ class Replies(_message.Message):
     PARTNERS_FIELD_NUMBER: _ClassVar[int]
     QUEUED_MILLIS_FIELD_NUMBER: _ClassVar[int]
     REPLIES_FIELD_NUMBER: _ClassVar[int]
+    SHUT_OUT_FIELD_NUMBER: _ClassVar[int]
     cut_off: bool
     draining: bool
     end: _graph_pb2.Problem
@@ -236,7 +237,8 @@ class Replies(_message.Message):
     partners: _containers.RepeatedScalarFieldContainer[str]
     queued_millis: int
     replies: _containers.RepeatedCompositeFieldContainer[Reply]
-    def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., now: _Optional[int] = ..., draining: bool = ..., cut_off: bool = ..., nodes: _Optional[_Iterable[str]] = ..., partners: _Optional[_Iterable[str]] = ..., queued_millis: _Optional[int] = ..., end: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ...) -> None: ...
+    shut_out: ShutOutNodes
+    def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., now: _Optional[int] = ..., draining: bool = ..., cut_off: bool = ..., nodes: _Optional[_Iterable[str]] = ..., partners: _Optional[_Iterable[str]] = ..., queued_millis: _Optional[int] = ..., shut_out: _Optional[_Union[ShutOutNodes, _Mapping]] = ..., end: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ...) -> None: ...
 
 class Reply(_message.Message):
     __slots__ = ["better_lane", "better_node", "committed", "entities", "frame", "id", "ids", "links", "links_version", "problem", "query", "read_set", "snapshot", "snapshot_age_millis", "snapshot_may_trail", "stretches"]
@@ -367,6 +369,14 @@ class SetProps(_message.Message):
     id: str
     props: _containers.RepeatedCompositeFieldContainer[_graph_pb2.Prop]
     def __init__(self, id: _Optional[str] = ..., props: _Optional[_Iterable[_Union[_graph_pb2.Prop, _Mapping]]] = ...) -> None: ...
+
+class ShutOutNodes(_message.Message):
+    __slots__ = ["catalog_version", "client_addresses"]
+    CATALOG_VERSION_FIELD_NUMBER: _ClassVar[int]
+    CLIENT_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
+    catalog_version: int
+    client_addresses: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, catalog_version: _Optional[int] = ..., client_addresses: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Stretch(_message.Message):
     __slots__ = ["node"]

@@ -21,6 +21,7 @@ import org.branchgraph.api.IdPage;
 import org.branchgraph.api.LinksVersion;
 import org.branchgraph.api.Problem;
 import org.branchgraph.api.QueryPage;
+import org.branchgraph.api.ShutOutNodes;
 import org.branchgraph.api.Stretch;
 import org.branchgraph.api.Value;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,7 @@ final class AnswerDecoder {
         case 5 << 3 | SIZED -> answers.nodes = with(answers.nodes, in.readString());
         case 6 << 3 | SIZED -> answers.partners = with(answers.partners, in.readString());
         case 7 << 3 | NUMBER -> answers.queuedMillis = in.readUInt32();
+        case 8 << 3 | SIZED -> answers.shutOut = generated(ShutOutNodes.parser());
         case 15 << 3 | SIZED -> answers.end = generated(Problem.parser());
         default -> in.skipField(tag);
       }

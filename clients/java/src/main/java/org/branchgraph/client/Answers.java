@@ -3,6 +3,7 @@ package org.branchgraph.client;
 import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.api.Problem;
+import org.branchgraph.api.ShutOutNodes;
 import org.jspecify.annotations.Nullable;
 
 /** The API's {@code Replies}: one message from a node. */
@@ -10,6 +11,7 @@ final class Answers {
   final List<Answer> all = new ArrayList<>();
   List<String> nodes = List.of();
   List<String> partners = List.of();
+  @Nullable ShutOutNodes shutOut;
   @Nullable Problem end;
   long now;
   int queuedMillis;

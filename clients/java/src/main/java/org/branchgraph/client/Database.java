@@ -99,8 +99,9 @@ public final class Database implements AutoCloseable {
     this.retryClock = retryClock;
     this.timeoutNanos = config.timeout().toNanos();
 
+    var shutOut = new ShutOutList();
     this.pools =
-        Stream.generate(() -> new Nodes(config, this::nextLoop, this::heardOf))
+        Stream.generate(() -> new Nodes(config, this::nextLoop, this::heardOf, shutOut))
             .limit(config.streams())
             .toList();
   }

@@ -35,6 +35,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.branchgraph.api.OpenSession;
+import org.branchgraph.api.ShutOutNodes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,6 +99,9 @@ final class Node {
   /** The open session, or a new one. */
   Session session() {
     Session current = session;
+    if (current != null && !current.isClosed() && isShutOut()) {
+      current.close(shutOutError());
+    }
     return current == null || current.isClosed() ? open() : current;
   }
 
@@ -180,6 +184,18 @@ final class Node {
     if (!config.pinned()) {
       nodes.heardOf(other);
     }
+  }
+
+  void heardOf(ShutOutNodes list) {
+    nodes.shutOut().hear(list);
+  }
+
+  boolean isShutOut() {
+    return nodes.shutOut().contains(address);
+  }
+
+  NodeLostException shutOutError() {
+    return new NodeLostException(address, "it has retired, and its key is no longer trusted");
   }
 
   /** Whether it answers at all, healthy or not. */
@@ -268,6 +284,9 @@ final class Node {
 
   /** One attempt at a unary call. The session's pings tell a slow call from a frozen node. */
   <Q, R> R call(MethodDescriptor<Q, R> method, Q request, long deadline, int patience) {
+    if (isShutOut()) {
+      throw shutOutError();
+    }
     Session watch = session();
     var authorized =
         ClientInterceptors.intercept(

@@ -38,6 +38,7 @@ final class Nodes {
   private final Config config;
   private final Supplier<Loop> loops;
   private final Consumer<String> news;
+  private final ShutOutList shutOut;
   private final Supplier<Optional<SslContext>> tls;
   private final int first;
   private final Map<String, Node> byAddress = new ConcurrentHashMap<>();
@@ -54,7 +55,8 @@ final class Nodes {
   private volatile boolean closed;
 
   /** {@code news} tells all the client's pools of a node, since some may have no session. */
-  Nodes(Config config, Supplier<Loop> loops, Consumer<String> news) {
+  Nodes(Config config, Supplier<Loop> loops, Consumer<String> news, ShutOutList shutOut) {
+    this.shutOut = shutOut;
     this.news = news;
     this.config = config;
     this.loops = loops;
@@ -304,6 +306,10 @@ final class Nodes {
       reached += node.isOutOfReach() || node.isDraining() ? 0 : 1;
     }
     return null;
+  }
+
+  ShutOutList shutOut() {
+    return shutOut;
   }
 
   void heardOf(String address) {

@@ -103,7 +103,11 @@ final class Session implements Connection.Listener {
     backlog = new Backlog(System.nanoTime());
     stalls = new StallWatch(loop, new Stalls());
     connection = new Connection(loop, this);
-    connection.open(node.hostAndPort(), node.tls(), node.opening());
+    if (node.isShutOut()) {
+      close(node.shutOutError());
+    } else {
+      connection.open(node.hostAndPort(), node.tls(), node.opening());
+    }
     onLoop(this::start);
   }
 
@@ -408,6 +412,9 @@ final class Session implements Connection.Listener {
       calmTicks = 0;
     }
     answers.nodes.forEach(node::heardOf);
+    if (answers.shutOut != null) {
+      node.heardOf(answers.shutOut);
+    }
     if (!answers.partners.isEmpty()) {
       node.heardOfPartners(answers.partners);
     }

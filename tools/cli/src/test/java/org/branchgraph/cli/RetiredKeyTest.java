@@ -17,7 +17,6 @@ import org.branchgraph.client.Database;
 import org.branchgraph.local.LocalCluster;
 import org.branchgraph.local.Poll;
 import org.branchgraph.local.Ports;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -67,9 +66,6 @@ class RetiredKeyTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "clients check only the authority and the host's name",
-      failsWith = "what the retired host answered")
   void aClientThatHasHeardFromTheClusterSendsItsTokenToNoKeyThatIsShutOut() {
     Cli.json("certs", "--dir", home.resolve("secrets"), STAYING + ":" + port, LEAVING + ":" + port);
     LocalCluster staying = up(STAYING);

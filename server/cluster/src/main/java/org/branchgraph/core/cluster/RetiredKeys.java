@@ -25,10 +25,6 @@ import org.branchgraph.core.runtime.Lane;
  * any copy of it, however old, is right to refuse those that it has.
  */
 public final class RetiredKeys {
-  /** By the certificate's number. */
-  public static final CatalogTable<Int64Value> TABLE =
-      new CatalogTable<>("retired-key", Int64Value.parser());
-
   private static final long PERIOD_MILLIS = 1000;
   private static final long UPDATE_MILLIS = 5000;
 
@@ -47,7 +43,10 @@ public final class RetiredKeys {
 
   private static void record(Catalog.Update update) {
     Sets.difference(due(update), recorded(update))
-        .forEach(number -> update.put(TABLE, Long.toHexString(number), Int64Value.of(number)));
+        .forEach(
+            number ->
+                update.put(
+                    CatalogTable.RETIRED_KEYS, Long.toHexString(number), Int64Value.of(number)));
   }
 
   /** Before that, a node of an earlier release may take a key back into service. */
@@ -60,7 +59,7 @@ public final class RetiredKeys {
   }
 
   private static Set<Long> recorded(CatalogView view) {
-    return view.rows(TABLE, "").values().stream()
+    return view.rows(CatalogTable.RETIRED_KEYS, "").values().stream()
         .map(Int64Value::getValue)
         .collect(Collectors.toSet());
   }

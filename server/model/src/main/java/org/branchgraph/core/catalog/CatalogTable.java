@@ -27,6 +27,10 @@ public record CatalogTable<R extends MessageLite>(String name, Parser<R> parser)
   public static final CatalogTable<TokenRow> TOKENS =
       new CatalogTable<>("token", TokenRow.parser());
 
+  /** The certificates that are shut out for good, keyed by their numbers in hexadecimal. */
+  public static final CatalogTable<Int64Value> RETIRED_KEYS =
+      new CatalogTable<>("retired-key", Int64Value.parser());
+
   /** Single figures: see {@link Figure}. */
   static final CatalogTable<Int64Value> FIGURES = new CatalogTable<>("figure", Int64Value.parser());
 

@@ -108,7 +108,11 @@ public final class Rejoining implements Identity {
     ownCertificate = parts.settings().certificate();
     readRetiredKeys();
     catalog.watch(
-        List.of(CatalogTable.NODES, GroupChanges.TABLE, RetiredKeys.TABLE, ClusterVersion.TABLE),
+        List.of(
+            CatalogTable.NODES,
+            GroupChanges.TABLE,
+            CatalogTable.RETIRED_KEYS,
+            ClusterVersion.TABLE),
         this::followRetiredKeys);
     rpc.serve(CLAIM, (slot, request) -> grant(request));
   }

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.branchgraph.api.Begin;
 import org.branchgraph.api.Problem;
 import org.branchgraph.api.Replies;
+import org.branchgraph.api.ShutOutNodes;
 import org.branchgraph.api.Stretch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
@@ -42,6 +43,7 @@ public final class Referrals {
   private Replies others = Replies.getDefaultInstance();
   private long othersVersion = -1;
   private long othersDueNanos;
+  private ShutOutNodes shutOut = ShutOutNodes.getDefaultInstance();
 
   public Referrals(Rpc rpc, Router router, Catalog catalog, Fallbacks fallbacks) {
     this.fallbacks = fallbacks;
@@ -139,6 +141,24 @@ public final class Referrals {
               .build();
     }
     batch.mergeFrom(others);
+  }
+
+  /** The default instance while no key has been shut out. */
+  ShutOutNodes shutOut() {
+    CatalogView map = catalog.view();
+    Map<String, ?> keys = map.rows(CatalogTable.RETIRED_KEYS, "");
+    if (!keys.isEmpty() && map.version() != shutOut.getCatalogVersion()) {
+      shutOut =
+          ShutOutNodes.newBuilder()
+              .setCatalogVersion(map.version())
+              .addAllClientAddresses(
+                  map.rows(CatalogTable.NODES, "").values().stream()
+                      .filter(node -> keys.containsKey(Long.toHexString(node.getCertificate())))
+                      .map(NodeRow::getClientAddress)
+                      .toList())
+              .build();
+    }
+    return shutOut;
   }
 
   Surroundings surroundings(int branch) {

@@ -4,6 +4,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -12,6 +13,7 @@ import java.util.stream.Stream;
 import org.branchgraph.api.Replies;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Requests;
+import org.branchgraph.api.ShutOutNodes;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
@@ -68,6 +70,7 @@ public final class Session {
   private long batchesSent;
   private long heardNanos;
   private long nodesDueNanos;
+  private @Nullable List<String> toldShutOut;
   private boolean closed;
 
   Session(
@@ -342,6 +345,12 @@ public final class Session {
     if (namesOthers) {
       nodesDueNanos = lane.nanos() + Referrals.PERIOD_NANOS;
       referrals.nameOthers(news, referrals.isDraining());
+      ShutOutNodes shutOut = referrals.shutOut();
+      if (shutOut.getCatalogVersion() != 0
+          && !shutOut.getClientAddressesList().equals(toldShutOut)) {
+        toldShutOut = shutOut.getClientAddressesList();
+        news.setShutOut(shutOut);
+      }
     }
     return news.setCutOff(cutOff)
         .setQueuedMillis(queuedMillis)
