@@ -209,7 +209,8 @@ def test_a_node_that_is_shut_out_gets_no_token_until_a_later_list_lacks_it(
     informed.shut_out = ShutOutNodes(catalog_version=7, client_addresses=[retired.address])
     behind.shut_out = ShutOutNodes(catalog_version=6)
     later.shut_out = ShutOutNodes(catalog_version=8)
-    nodes = led_by_first(stubs[:4])._nodes
+    branch = led_by_first(stubs[:4])
+    nodes = branch._nodes
 
     def greet(stub: Stub) -> None:
         nodes._by_address[stub.address].session().await_greeting(time.monotonic() + 60, 60)
