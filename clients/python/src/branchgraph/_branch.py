@@ -2,12 +2,12 @@
 
 import itertools
 import sys
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from datetime import datetime, timedelta, timezone
 from time import monotonic
 from typing import Any, Literal, Protocol, TypeVar
 
-from branchgraph import _bulk, _changes, _compare, _log, _query, _values
+from branchgraph import _bulk, _changes, _compare, _labels, _log, _query, _values
 from branchgraph._compare import Digest, EntityChange, LinkChange, MergeResult, Revision
 from branchgraph._conversation import Conversation, Route
 from branchgraph._errors import (
@@ -22,6 +22,7 @@ from branchgraph._errors import (
     Unavailable,
 )
 from branchgraph._inherited import InheritedFrames
+from branchgraph._labels import Labels
 from branchgraph._log import Commit
 from branchgraph._nodes import Nodes, backoff
 from branchgraph._query import Parameters, Result
@@ -243,27 +244,49 @@ class Branch:
         return self._retrying(begin, attempt)
 
     def fork(
-        self, name: str, at: When | None = None, *, ttl: float | timedelta | None = None
+        self,
+        name: str,
+        at: When | None = None,
+        *,
+        ttl: float | timedelta | None = None,
+        labels: Labels | None = None,
     ) -> "Branch":
         """Forks a branch, by default with every commit acknowledged so far.
 
         With `ttl`, in seconds, the fork is deleted that long after it was made.
         """
-        return self.fork_many([text("a branch's name", name)], at, ttl=ttl)[0]
+        return self.fork_many({text("a branch's name", name): labels}, at, ttl=ttl)[0]
 
     def fork_many(
-        self, names: Iterable[str], at: When | None = None, *, ttl: float | timedelta | None = None
+        self,
+        names: Iterable[str] | Mapping[str, Labels | None],
+        at: When | None = None,
+        *,
+        ttl: float | timedelta | None = None,
     ) -> list["Branch"]:
-        """Makes all the forks at one stamp, or none."""
+        """Makes all the forks at one stamp, or none. A dict gives each name its labels."""
         request = pb.ForkRequest(
             parent=self._route.branch,
             parent_generation=self._route.generation,
             names=_values.texts("the names", names),
             at=self._stamp(at),
             ttl_millis=_values.ttl_millis(ttl),
+            labels=_labels.of_forks(names),
         )
-        forks = _changes.make(self._nodes, "Branches/Fork", request, pb.BranchList)
+        method = "Branches/ForkWithLabels" if request.labels else "Branches/Fork"
+        forks = _changes.make(self._nodes, method, request, pb.BranchList)
         return [self._database._branch(info) for info in forks.branches]
+
+    @property
+    def labels(self) -> dict[str, str]:
+        """Its labels as they are now. Each look is a call: `Database.labels` gives many."""
+        reply = self._nodes.call("Branches/GetLabels", pb.BranchName(name=self._ref), pb.LabelSet)
+        return dict(sorted(reply.labels.items()))
+
+    def set_labels(self, /, **labels: str | None) -> None:
+        """For its owner or an admin. None removes a label, and those that are not named stay."""
+        request = _labels.change(self._ref, labels)
+        _changes.make(self._nodes, "Branches/SetLabels", request, pb.BranchInfo)
 
     def prepare(self, *, incoming: bool = False, outgoing: bool = False) -> list[str]:
         """Waits until what the newest forks inherit is in memory, also for such traversals.

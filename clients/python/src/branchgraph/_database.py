@@ -9,7 +9,7 @@ from typing import Any
 
 from google.protobuf.message import Message
 
-from branchgraph import _activity, _changes, _compare, _config, _query, _values
+from branchgraph import _activity, _changes, _compare, _config, _labels, _query, _values
 from branchgraph._activity import Activity, Quota, Usage
 from branchgraph._branch import Branch, Isolation, When
 from branchgraph._channel import require_unforked
@@ -17,6 +17,7 @@ from branchgraph._compare import Row
 from branchgraph._conversation import Route
 from branchgraph._errors import NotFound
 from branchgraph._inherited import InheritedFrames
+from branchgraph._labels import Labels
 from branchgraph._nodes import Attempts, Nodes
 from branchgraph._query import Parameters, Result
 from branchgraph._session import M
@@ -78,8 +79,40 @@ class Database:
                 return self._branch(info)
             attempts.cut_off(node, info.partners)
 
-    def branches(self) -> list[Branch]:
-        request = pb.ListBranchesRequest()
+    def branches(self, glob: str | None = None, *, where: Labels | None = None) -> list[Branch]:
+        """By name, the branches that match a name or glob and have all the labels of `where`."""
+        wanted = _labels.checked(where)
+        return _having(wanted, _matching(glob, self._list(bool(wanted))))
+
+    def labels(
+        self, glob: str | None = None, *, where: Labels | None = None
+    ) -> dict[str, dict[str, str]]:
+        """The labels of those branches, by their names."""
+        found = _having(_labels.checked(where), _matching(glob, self._list(True)))
+        return {branch.name: dict(sorted(branch._info.labels.items())) for branch in found}
+
+    def _select(self, branches: str | Iterable[str | Branch], where: Labels | None) -> list[Branch]:
+        """What names, globs and handles stand for, each once. Refuses a slip that finds nothing."""
+        given = [branches] if isinstance(branches, str) else list(branches)
+        wanted = _labels.checked(where)
+        handles = all(isinstance(each, Branch) for each in given)
+        listed = self._list(bool(wanted)) if wanted or not handles else []
+        found: dict[str, Branch] = {}
+        for each in given:
+            glob = each._on(self._nodes) if isinstance(each, Branch) else _name(each)
+            some = [glob] if isinstance(glob, Branch) else _matching(glob, listed)
+            if not some:
+                raise NotFound(f"no branch matches {each!r}")
+            found.update((branch._ref, branch) for branch in some)
+        if not wanted:
+            return list(found.values())
+        labelled = {branch._ref for branch in _having(wanted, listed)}
+        if not labelled & found.keys():
+            raise NotFound(f"none of the branches has the labels {wanted}")
+        return [branch for ref, branch in found.items() if ref in labelled]
+
+    def _list(self, with_labels: bool) -> list[Branch]:
+        request = pb.ListBranchesRequest(with_labels=with_labels)
         branches: list[Branch] = []
         while True:
             page = self.call("Branches/ListBranches", request, pb.BranchList)
@@ -110,6 +143,7 @@ class Database:
         text: str,
         params: Parameters | None = None,
         *,
+        where: Labels | None = None,
         at: When | None = None,
         isolation: Isolation = "strong",
         timeout: float | None = None,
@@ -120,14 +154,9 @@ class Database:
         """
         request = _query.request(text, params)
         request.query.read_only = True
-        given = [branches] if isinstance(branches, str) else list(branches)
-        listed = self.branches() if not all(isinstance(each, Branch) for each in given) else []
-        found: dict[str, Branch] = {}
-        for each in given:
-            some = [each._on(self._nodes)] if isinstance(each, Branch) else _matching(each, listed)
-            found.update((branch._ref, branch) for branch in some)
         return _query.across(
-            list(found.values()), lambda branch: branch._query(request, at, isolation, timeout)
+            self._select(branches, where),
+            lambda branch: branch._query(request, at, isolation, timeout),
         )
 
     def rows(
@@ -135,11 +164,15 @@ class Database:
         branches: str | Iterable[str | Branch],
         ids: Iterable[str],
         props: Iterable[str] = (),
+        *,
+        where: Labels | None = None,
     ) -> list[Row]:
         """Reads the same entities in many branches, which are given as names or globs.
 
         Without `props`, it reads all. The rows of one branch come from one snapshot.
         """
+        if _labels.checked(where):
+            branches = self._select(branches, where)
         given = [branches] if isinstance(branches, str) else branches
         names = (at._on(self._nodes)._ref if isinstance(at, Branch) else at for at in given)
         return _compare.rows(
@@ -155,6 +188,7 @@ class Database:
         ids: Iterable[str],
         props: Iterable[str] = (),
         *,
+        where: Labels | None = None,
         missing_ok: bool = False,
     ) -> Any:
         """`rows` as a pandas DataFrame indexed by branch and id; without pandas, as they are.
@@ -164,9 +198,9 @@ class Database:
         try:
             from branchgraph import _frames
         except ImportError:
-            return self.rows(branches, ids, props)
+            return self.rows(branches, ids, props, where=where)
         names = _frames.names(props)
-        rows = self.rows(branches, ids, names)
+        rows = self.rows(branches, ids, names, where=where)
 
         def exists(name: str) -> bool:
             if missing_ok:
@@ -269,16 +303,28 @@ def _unpickle(config: _config.Config, own_lasts: dict[tuple[int, int], int]) -> 
     return database
 
 
-def _matching(glob: str, branches: list[Branch]) -> list[Branch]:
+def _matching(glob: str | None, branches: list[Branch]) -> list[Branch]:
     """A branch whose name looks like a glob is meant alone."""
-    _values.text("a branch's name", glob)
+    if glob is None:
+        return branches
+    _name(glob)
     found = [branch for branch in branches if branch.name == glob] or [
         branch for branch in branches if fnmatchcase(branch.name, glob)
     ]
-    if not found:
-        raise NotFound(f"no branch matches {glob!r}")
     return sorted(found, key=lambda branch: branch.name)
 
 
+def _having(labels: dict[str, str], branches: list[Branch]) -> list[Branch]:
+    return [
+        branch
+        for branch in branches
+        if all(branch._info.labels.get(name) == value for name, value in labels.items())
+    ]
+
+
+def _name(name: str) -> str:
+    return _values.text("a branch's name", name)
+
+
 def _named(name: str) -> pb.BranchName:
-    return pb.BranchName(name=_values.text("a branch's name", name))
+    return pb.BranchName(name=_name(name))

@@ -26,12 +26,20 @@ class AlterBranchRequest(_message.Message):
     def __init__(self, name: _Optional[str] = ..., ttl_millis: _Optional[int] = ..., writers: _Optional[_Union[AlterBranchRequest.Writers, _Mapping]] = ..., request_id: _Optional[int] = ..., ticket: _Optional[_Union[_changes_pb2.Ticket, _Mapping]] = ...) -> None: ...
 
 class BranchInfo(_message.Message):
-    __slots__ = ["best_node", "expires_unix_millis", "forked_at", "generation", "id", "mirror", "name", "owner", "parent", "parent_id", "partners", "ref", "retention_millis", "unconfirmed", "writers"]
+    __slots__ = ["best_node", "expires_unix_millis", "forked_at", "generation", "id", "labels", "mirror", "name", "owner", "parent", "parent_id", "partners", "ref", "retention_millis", "unconfirmed", "writers"]
+    class LabelsEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: str
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
     BEST_NODE_FIELD_NUMBER: _ClassVar[int]
     EXPIRES_UNIX_MILLIS_FIELD_NUMBER: _ClassVar[int]
     FORKED_AT_FIELD_NUMBER: _ClassVar[int]
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
+    LABELS_FIELD_NUMBER: _ClassVar[int]
     MIRROR_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     OWNER_FIELD_NUMBER: _ClassVar[int]
@@ -47,6 +55,7 @@ class BranchInfo(_message.Message):
     forked_at: int
     generation: int
     id: int
+    labels: _containers.ScalarMap[str, str]
     mirror: bool
     name: str
     owner: str
@@ -57,7 +66,7 @@ class BranchInfo(_message.Message):
     retention_millis: int
     unconfirmed: bool
     writers: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., parent: _Optional[str] = ..., forked_at: _Optional[int] = ..., mirror: bool = ..., best_node: _Optional[str] = ..., partners: _Optional[_Iterable[str]] = ..., writers: _Optional[_Iterable[str]] = ..., expires_unix_millis: _Optional[int] = ..., parent_id: _Optional[int] = ..., generation: _Optional[int] = ..., ref: _Optional[str] = ..., owner: _Optional[str] = ..., unconfirmed: bool = ..., retention_millis: _Optional[int] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., parent: _Optional[str] = ..., forked_at: _Optional[int] = ..., mirror: bool = ..., best_node: _Optional[str] = ..., partners: _Optional[_Iterable[str]] = ..., writers: _Optional[_Iterable[str]] = ..., expires_unix_millis: _Optional[int] = ..., parent_id: _Optional[int] = ..., generation: _Optional[int] = ..., ref: _Optional[str] = ..., owner: _Optional[str] = ..., unconfirmed: bool = ..., retention_millis: _Optional[int] = ..., labels: _Optional[_Mapping[str, str]] = ...) -> None: ...
 
 class BranchList(_message.Message):
     __slots__ = ["branches", "cursor"]
@@ -131,9 +140,17 @@ class FindStampRequest(_message.Message):
     def __init__(self, branch: _Optional[str] = ..., when: _Optional[str] = ...) -> None: ...
 
 class ForkRequest(_message.Message):
-    __slots__ = ["allow_clock_leap", "at", "names", "parent", "parent_generation", "request_id", "ticket", "ttl_millis"]
+    __slots__ = ["allow_clock_leap", "at", "labels", "names", "parent", "parent_generation", "request_id", "ticket", "ttl_millis"]
+    class LabelsEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: LabelSet
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[_Union[LabelSet, _Mapping]] = ...) -> None: ...
     ALLOW_CLOCK_LEAP_FIELD_NUMBER: _ClassVar[int]
     AT_FIELD_NUMBER: _ClassVar[int]
+    LABELS_FIELD_NUMBER: _ClassVar[int]
     NAMES_FIELD_NUMBER: _ClassVar[int]
     PARENT_FIELD_NUMBER: _ClassVar[int]
     PARENT_GENERATION_FIELD_NUMBER: _ClassVar[int]
@@ -142,19 +159,35 @@ class ForkRequest(_message.Message):
     TTL_MILLIS_FIELD_NUMBER: _ClassVar[int]
     allow_clock_leap: bool
     at: int
+    labels: _containers.MessageMap[str, LabelSet]
     names: _containers.RepeatedScalarFieldContainer[str]
     parent: int
     parent_generation: int
     request_id: int
     ticket: _changes_pb2.Ticket
     ttl_millis: int
-    def __init__(self, parent: _Optional[int] = ..., names: _Optional[_Iterable[str]] = ..., at: _Optional[int] = ..., ttl_millis: _Optional[int] = ..., request_id: _Optional[int] = ..., ticket: _Optional[_Union[_changes_pb2.Ticket, _Mapping]] = ..., parent_generation: _Optional[int] = ..., allow_clock_leap: bool = ...) -> None: ...
+    def __init__(self, parent: _Optional[int] = ..., names: _Optional[_Iterable[str]] = ..., at: _Optional[int] = ..., ttl_millis: _Optional[int] = ..., request_id: _Optional[int] = ..., ticket: _Optional[_Union[_changes_pb2.Ticket, _Mapping]] = ..., parent_generation: _Optional[int] = ..., allow_clock_leap: bool = ..., labels: _Optional[_Mapping[str, LabelSet]] = ...) -> None: ...
+
+class LabelSet(_message.Message):
+    __slots__ = ["labels"]
+    class LabelsEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: str
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
+    LABELS_FIELD_NUMBER: _ClassVar[int]
+    labels: _containers.ScalarMap[str, str]
+    def __init__(self, labels: _Optional[_Mapping[str, str]] = ...) -> None: ...
 
 class ListBranchesRequest(_message.Message):
-    __slots__ = ["cursor"]
+    __slots__ = ["cursor", "with_labels"]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
+    WITH_LABELS_FIELD_NUMBER: _ClassVar[int]
     cursor: str
-    def __init__(self, cursor: _Optional[str] = ...) -> None: ...
+    with_labels: bool
+    def __init__(self, cursor: _Optional[str] = ..., with_labels: bool = ...) -> None: ...
 
 class PrepareRequest(_message.Message):
     __slots__ = ["incoming", "name", "outgoing"]
@@ -175,6 +208,27 @@ class PrepareState(_message.Message):
     problems: _containers.RepeatedScalarFieldContainer[str]
     under_way: bool
     def __init__(self, under_way: bool = ..., parts: _Optional[int] = ..., problems: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class SetLabelsRequest(_message.Message):
+    __slots__ = ["branch", "remove", "request_id", "set", "ticket"]
+    class SetEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: str
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
+    BRANCH_FIELD_NUMBER: _ClassVar[int]
+    REMOVE_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    SET_FIELD_NUMBER: _ClassVar[int]
+    TICKET_FIELD_NUMBER: _ClassVar[int]
+    branch: str
+    remove: _containers.RepeatedScalarFieldContainer[str]
+    request_id: int
+    set: _containers.ScalarMap[str, str]
+    ticket: _changes_pb2.Ticket
+    def __init__(self, branch: _Optional[str] = ..., set: _Optional[_Mapping[str, str]] = ..., remove: _Optional[_Iterable[str]] = ..., request_id: _Optional[int] = ..., ticket: _Optional[_Union[_changes_pb2.Ticket, _Mapping]] = ...) -> None: ...
 
 class Tag(_message.Message):
     __slots__ = ["branch", "name", "request_id", "stamp", "ticket"]

@@ -245,13 +245,21 @@ class Manifest(_message.Message):
         pin: Manifest.Pin
         def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., pin: _Optional[_Union[Manifest.Pin, _Mapping]] = ...) -> None: ...
     class Entry(_message.Message):
-        __slots__ = ["bases", "branch", "earlier_tags", "expires_at", "fork_point_is_own", "keeps_remains", "mirror_of", "name", "origin", "owner", "parent", "parents_heir", "picked_until", "pins", "rebased_at", "retention", "stamp", "writers"]
+        __slots__ = ["bases", "branch", "earlier_tags", "expires_at", "fork_point_is_own", "keeps_remains", "labels", "mirror_of", "name", "origin", "owner", "parent", "parents_heir", "picked_until", "pins", "rebased_at", "retention", "stamp", "writers"]
+        class LabelsEntry(_message.Message):
+            __slots__ = ["key", "value"]
+            KEY_FIELD_NUMBER: _ClassVar[int]
+            VALUE_FIELD_NUMBER: _ClassVar[int]
+            key: str
+            value: str
+            def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
         BASES_FIELD_NUMBER: _ClassVar[int]
         BRANCH_FIELD_NUMBER: _ClassVar[int]
         EARLIER_TAGS_FIELD_NUMBER: _ClassVar[int]
         EXPIRES_AT_FIELD_NUMBER: _ClassVar[int]
         FORK_POINT_IS_OWN_FIELD_NUMBER: _ClassVar[int]
         KEEPS_REMAINS_FIELD_NUMBER: _ClassVar[int]
+        LABELS_FIELD_NUMBER: _ClassVar[int]
         MIRROR_OF_FIELD_NUMBER: _ClassVar[int]
         NAME_FIELD_NUMBER: _ClassVar[int]
         ORIGIN_FIELD_NUMBER: _ClassVar[int]
@@ -270,6 +278,7 @@ class Manifest(_message.Message):
         expires_at: int
         fork_point_is_own: bool
         keeps_remains: bool
+        labels: _containers.ScalarMap[str, str]
         mirror_of: SourceBranch
         name: str
         origin: str
@@ -282,7 +291,7 @@ class Manifest(_message.Message):
         retention: int
         stamp: int
         writers: _containers.RepeatedScalarFieldContainer[str]
-        def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ..., writers: _Optional[_Iterable[str]] = ..., expires_at: _Optional[int] = ..., pins: _Optional[_Iterable[_Union[Manifest.Pin, _Mapping]]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., origin: _Optional[str] = ..., mirror_of: _Optional[_Union[SourceBranch, _Mapping]] = ..., owner: _Optional[str] = ..., earlier_tags: _Optional[_Iterable[_Union[Manifest.EarlierTag, _Mapping]]] = ..., rebased_at: _Optional[int] = ..., retention: _Optional[int] = ..., keeps_remains: bool = ..., parent: _Optional[_Union[SourceBranch, _Mapping]] = ..., parents_heir: _Optional[_Union[SourceBranch, _Mapping]] = ..., fork_point_is_own: bool = ..., picked_until: _Optional[int] = ...) -> None: ...
+        def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ..., writers: _Optional[_Iterable[str]] = ..., expires_at: _Optional[int] = ..., pins: _Optional[_Iterable[_Union[Manifest.Pin, _Mapping]]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., origin: _Optional[str] = ..., mirror_of: _Optional[_Union[SourceBranch, _Mapping]] = ..., owner: _Optional[str] = ..., earlier_tags: _Optional[_Iterable[_Union[Manifest.EarlierTag, _Mapping]]] = ..., rebased_at: _Optional[int] = ..., retention: _Optional[int] = ..., keeps_remains: bool = ..., parent: _Optional[_Union[SourceBranch, _Mapping]] = ..., parents_heir: _Optional[_Union[SourceBranch, _Mapping]] = ..., fork_point_is_own: bool = ..., picked_until: _Optional[int] = ..., labels: _Optional[_Mapping[str, str]] = ...) -> None: ...
     class InheritedUntilEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -463,7 +472,7 @@ class RestoreResult(_message.Message):
     def __init__(self, branches: _Optional[_Iterable[_Union[_compare_pb2.NamedSnapshot, _Mapping]]] = ..., lost_tags: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Run(_message.Message):
-    __slots__ = ["base", "base_stamp", "bases", "branch", "damaged_until", "descent", "direct", "given_up", "histories", "imports_kept_from", "inherited_until", "lost_stamps", "mirrored_at", "name", "of_backup", "planned_at", "predecessors", "spares_lost_mirror", "stops", "timeline_of"]
+    __slots__ = ["base", "base_stamp", "bases", "branch", "damaged_until", "descent", "direct", "given_up", "histories", "imports_kept_from", "inherited_until", "labels", "lost_stamps", "mirrored_at", "name", "of_backup", "planned_at", "predecessors", "spares_lost_mirror", "stops", "timeline_of"]
     class DamagedUntilEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -485,6 +494,13 @@ class Run(_message.Message):
         key: int
         value: int
         def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
+    class LabelsEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: str
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
     class LostStampsEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -517,6 +533,7 @@ class Run(_message.Message):
     HISTORIES_FIELD_NUMBER: _ClassVar[int]
     IMPORTS_KEPT_FROM_FIELD_NUMBER: _ClassVar[int]
     INHERITED_UNTIL_FIELD_NUMBER: _ClassVar[int]
+    LABELS_FIELD_NUMBER: _ClassVar[int]
     LOST_STAMPS_FIELD_NUMBER: _ClassVar[int]
     MIRRORED_AT_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
@@ -537,6 +554,7 @@ class Run(_message.Message):
     histories: _containers.RepeatedCompositeFieldContainer[ClusterHistory]
     imports_kept_from: int
     inherited_until: _containers.ScalarMap[int, int]
+    labels: _containers.ScalarMap[str, str]
     lost_stamps: _containers.ScalarMap[int, int]
     mirrored_at: int
     name: str
@@ -546,7 +564,7 @@ class Run(_message.Message):
     spares_lost_mirror: bool
     stops: _containers.RepeatedScalarFieldContainer[int]
     timeline_of: _containers.ScalarMap[int, int]
-    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., base: _Optional[_Union[SourceBranch, _Mapping]] = ..., base_stamp: _Optional[int] = ..., stops: _Optional[_Iterable[int]] = ..., descent: _Optional[_Union[Descent, _Mapping]] = ..., predecessors: _Optional[_Iterable[int]] = ..., of_backup: bool = ..., imports_kept_from: _Optional[int] = ..., inherited_until: _Optional[_Mapping[int, int]] = ..., direct: bool = ..., mirrored_at: _Optional[int] = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., given_up: _Optional[_Mapping[int, int]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., planned_at: _Optional[_Mapping[int, int]] = ..., histories: _Optional[_Iterable[_Union[ClusterHistory, _Mapping]]] = ..., damaged_until: _Optional[_Mapping[int, int]] = ..., timeline_of: _Optional[_Mapping[int, int]] = ..., spares_lost_mirror: bool = ...) -> None: ...
+    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., base: _Optional[_Union[SourceBranch, _Mapping]] = ..., base_stamp: _Optional[int] = ..., stops: _Optional[_Iterable[int]] = ..., descent: _Optional[_Union[Descent, _Mapping]] = ..., predecessors: _Optional[_Iterable[int]] = ..., of_backup: bool = ..., imports_kept_from: _Optional[int] = ..., inherited_until: _Optional[_Mapping[int, int]] = ..., direct: bool = ..., mirrored_at: _Optional[int] = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., given_up: _Optional[_Mapping[int, int]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., planned_at: _Optional[_Mapping[int, int]] = ..., histories: _Optional[_Iterable[_Union[ClusterHistory, _Mapping]]] = ..., damaged_until: _Optional[_Mapping[int, int]] = ..., timeline_of: _Optional[_Mapping[int, int]] = ..., spares_lost_mirror: bool = ..., labels: _Optional[_Mapping[str, str]] = ...) -> None: ...
 
 class RunPlace(_message.Message):
     __slots__ = ["parts"]

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -209,6 +211,21 @@ public final class Branch {
    */
   public List<Branch> forkMany(
       List<String> names, long at, Duration timeToLive, boolean allowClockLeap) {
+    return forkMany(names, Map.of(), at, timeToLive, allowClockLeap);
+  }
+
+  /** Makes all the forks at one stamp, or none, each with the labels under its name. */
+  public List<Branch> forkMany(Map<String, Map<String, String>> labels) {
+    return forkMany(List.copyOf(labels.keySet()), labels, 0, Duration.ZERO, false);
+  }
+
+  /** With all options, and by name the labels of those forks that get any. */
+  public List<Branch> forkMany(
+      List<String> names,
+      Map<String, Map<String, String>> labels,
+      long at,
+      Duration timeToLive,
+      boolean allowClockLeap) {
     var request =
         ForkRequest.newBuilder()
             .setAllowClockLeap(allowClockLeap)
@@ -216,10 +233,25 @@ public final class Branch {
             .setParentGeneration(info.getGeneration())
             .setAt(at);
     names.forEach(name -> request.addNames(Values.text("a branch's name", name)));
-    request.setTtlMillis(millis(timeToLive));
-    return database.call(BranchesGrpc.getForkMethod(), request.build()).getBranchesList().stream()
+    request.setTtlMillis(millis(timeToLive)).putAllLabels(Labels.ofForks(labels));
+    var method =
+        request.getLabelsCount() == 0
+            ? BranchesGrpc.getForkMethod()
+            : BranchesGrpc.getForkWithLabelsMethod();
+    return database.call(method, request.build()).getBranchesList().stream()
         .map(database::branch)
         .toList();
+  }
+
+  /** The branch's labels as they are now, by name. */
+  public SortedMap<String, String> labels() {
+    var branch = BranchName.newBuilder().setName(ref()).build();
+    return new TreeMap<>(database.call(BranchesGrpc.getGetLabelsMethod(), branch).getLabelsMap());
+  }
+
+  /** For its owner or an admin. Null removes a label, and those that are not named stay. */
+  public void setLabels(Map<String, ? extends @Nullable String> labels) {
+    database.call(BranchesGrpc.getSetLabelsMethod(), Labels.change(ref(), labels));
   }
 
   /**

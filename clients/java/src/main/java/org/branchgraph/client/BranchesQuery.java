@@ -7,8 +7,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.branchgraph.api.Glob;
 import org.branchgraph.pump.Workers;
@@ -32,14 +34,26 @@ final class BranchesQuery extends AbstractIterator<List<@Nullable Object>> {
     left = new ArrayDeque<>(branches);
   }
 
-  static QueryResult run(List<Branch> all, List<String> globs, Query query) {
+  static List<Branch> select(List<Branch> all, List<String> globs, Map<String, String> where) {
     if (globs.isEmpty()) {
       throw new InvalidArgumentException("give at least one branch");
     }
-    var rows =
-        new BranchesQuery(
-            globs.stream().flatMap(glob -> matching(glob, all).stream()).distinct().toList(),
-            query);
+    Set<Branch> found = new LinkedHashSet<>();
+    for (String glob : globs) {
+      List<Branch> matches = matching(glob, all);
+      if (matches.isEmpty()) {
+        throw new NotFoundException("no branch matches '" + glob + "'");
+      }
+      matches.stream().filter(branch -> Labels.include(branch, where)).forEach(found::add);
+    }
+    if (found.isEmpty()) {
+      throw new NotFoundException("none of the branches has the labels " + where);
+    }
+    return List.copyOf(found);
+  }
+
+  static QueryResult run(List<Branch> branches, Query query) {
+    var rows = new BranchesQuery(branches, query);
     rows.beginMore();
     List<String> columns = new ArrayList<>(List.of("branch"));
     columns.addAll(rows.begun.getFirst().result().columns());
@@ -47,7 +61,7 @@ final class BranchesQuery extends AbstractIterator<List<@Nullable Object>> {
   }
 
   /** A branch whose name looks like a glob is meant alone. */
-  private static List<Branch> matching(String pattern, List<Branch> all) {
+  static List<Branch> matching(String pattern, List<Branch> all) {
     var glob = new Glob(Values.text("a branch's name", pattern));
     List<Branch> found =
         all.stream()
@@ -55,9 +69,6 @@ final class BranchesQuery extends AbstractIterator<List<@Nullable Object>> {
             .toList();
     if (found.isEmpty()) {
       found = all.stream().filter(branch -> glob.matches(branch.name())).toList();
-    }
-    if (found.isEmpty()) {
-      throw new NotFoundException("no branch matches '" + pattern + "'");
     }
     return found.stream().sorted(Comparator.comparing(Branch::name)).toList();
   }

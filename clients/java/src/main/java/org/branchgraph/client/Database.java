@@ -167,10 +167,33 @@ public final class Database implements AutoCloseable {
   }
 
   public List<Branch> branches() {
+    return list(false);
+  }
+
+  /**
+   * The branches that match a name or glob and have all these labels, by name. The {@link
+   * Branch#info} of each has its labels.
+   */
+  public List<Branch> branches(String glob, Map<String, String> where) {
+    return branches(List.of(glob), where);
+  }
+
+  /** As the other, for several names, globs or {@linkplain Branch#ref refs}, in their order. */
+  public List<Branch> branches(List<String> globs, Map<String, String> where) {
+    List<Branch> all = list(true);
+    return globs.stream()
+        .flatMap(glob -> BranchesQuery.matching(glob, all).stream())
+        .distinct()
+        .filter(branch -> Labels.include(branch, where))
+        .toList();
+  }
+
+  private List<Branch> list(boolean withLabels) {
     List<Branch> branches = new ArrayList<>();
     String cursor = "";
     do {
-      var request = ListBranchesRequest.newBuilder().setCursor(cursor).build();
+      var request =
+          ListBranchesRequest.newBuilder().setCursor(cursor).setWithLabels(withLabels).build();
       BranchList page = call(BranchesGrpc.getListBranchesMethod(), request);
       page.getBranchesList().forEach(info -> branches.add(branch(info)));
       cursor = page.getCursor();
@@ -241,7 +264,21 @@ public final class Database implements AutoCloseable {
    * @param branches names, globs or {@linkplain Branch#ref refs}
    */
   public QueryResult query(List<String> branches, Query query) {
-    return BranchesQuery.run(branches(), branches, query);
+    return query(branches, Map.of(), query);
+  }
+
+  /** As the other, on those of the branches that have all these labels. */
+  public QueryResult query(List<String> branches, Map<String, String> where, Query query) {
+    return BranchesQuery.run(select(branches, where), query);
+  }
+
+  /**
+   * As {@link #branches(List, Map)}, for a job that must not pass over a slip.
+   *
+   * @throws NotFoundException if a name or glob matches nothing, or no match has the labels
+   */
+  public List<Branch> select(List<String> globs, Map<String, String> where) {
+    return BranchesQuery.select(list(!where.isEmpty()), globs, where);
   }
 
   /**

@@ -29,7 +29,7 @@ class BranchesQueryTest {
           IntStream.rangeClosed(1, 40)
               .mapToObj(i -> db.branch(BranchInfo.newBuilder().setId(i).setName("s" + i).build()))
               .toList();
-      QueryResult result = BranchesQuery.run(branches, List.of("s*"), Query.of("RETURN 1 AS n"));
+      QueryResult result = BranchesQuery.run(branches, Query.of("RETURN 1 AS n"));
       Transaction tx = branches.get(0).transaction(Isolation.WEAK);
       tx.delete("a");
 

@@ -101,6 +101,11 @@ public final class Restore {
         .toList();
   }
 
+  /** Those that the branch had when it was backed up. */
+  public Map<String, String> labelsOf(String branch) {
+    return entryOf(branch).getLabelsMap();
+  }
+
   private Manifest.Entry entryOf(String branch) {
     return manifest.getBranchesList().stream()
         .filter(each -> !branch.isEmpty() && each.getName().equals(branch))

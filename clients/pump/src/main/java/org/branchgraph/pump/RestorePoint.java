@@ -174,6 +174,7 @@ final class RestorePoint {
             .clearName()
             .clearStamp()
             .clearWriters()
+            .clearLabels()
             .clearExpiresAt()
             .clearPins()
             .clearEarlierTags();

@@ -14,6 +14,7 @@ import org.branchgraph.api.NamedSnapshot;
 import org.branchgraph.backup.Backup;
 import org.branchgraph.backup.DamagedChainException;
 import org.branchgraph.backup.Repository;
+import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.branchgraph.pump.Pump;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Option;
     subcommands = {BackupCommand.ListAll.class, BackupCommand.Verify.class})
 final class BackupCommand extends BulkCommand {
   @Mixin private CarryOption carrying;
+  @Mixin private LabelOption labels;
   @Mixin private RepositoryOptions repository;
 
   @Option(
@@ -68,14 +70,19 @@ final class BackupCommand extends BulkCommand {
       throw new Failure("say where the backup goes, with either --repo URL or --out DIR");
     } else if (folder != null && (keep != null || full || takeOver)) {
       throw new Failure("--take-over, --keep and --full go with --repo");
-    } else if (folder == null && (since != 0 || !branches.equals(BranchOption.ALL))) {
+    } else if (folder == null
+        && (since != 0 || labels.isGiven() || !branches.equals(BranchOption.ALL))) {
       throw new Failure(
-          "--branch and --since go with --out; a repository has all branches, and knows its last stamp");
+          "--label, --branch and --since go with --out; a repository has all branches, and knows its last stamp");
     }
   }
 
   @Override
   void run(Database db) throws IOException {
+    if (labels.isGiven()) {
+      // Globs would tell a restore that the other matches had been deleted.
+      branches = labels.ownMatches(db, branches, false).stream().map(Branch::name).toList();
+    }
     Transfer transfer = new Transfer(output);
     Pump pump = carrying.of(new Pump(db::call, Transfer.workers(), takeOver), transfer);
     Pump.Backup made =

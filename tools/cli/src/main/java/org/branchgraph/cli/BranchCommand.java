@@ -1,15 +1,21 @@
 package org.branchgraph.cli;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.base.Ascii;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.DeleteBranchesRequest;
@@ -27,11 +33,12 @@ import picocli.CommandLine.Parameters;
 /** The {@code branch} commands. */
 @Command(
     name = "branch",
-    description = "List, fork, delete and protect branches.",
+    description = "List, fork, label, delete and protect branches.",
     subcommands = {
       BranchCommand.ListAll.class,
       BranchCommand.Usage.class,
       BranchCommand.Fork.class,
+      BranchCommand.Label.class,
       BranchCommand.Prepare.class,
       BranchCommand.Delete.class,
       BranchCommand.Undelete.class,
@@ -41,6 +48,8 @@ import picocli.CommandLine.Parameters;
       BranchCommand.Protect.class
     })
 final class BranchCommand {
+  private static final int LABELS_SHOWN_MAX = 100;
+
   record Row(
       String name,
       @Nullable String parent,
@@ -49,9 +58,14 @@ final class BranchCommand {
       boolean mirror,
       List<String> writers,
       @Nullable String expires,
-      @Nullable String retention) {
+      @Nullable String retention,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, String> labels) {
 
     static Row of(Branch branch) {
+      return of(branch, null);
+    }
+
+    static Row of(Branch branch, @Nullable Map<String, String> labels) {
       BranchInfo info = branch.info();
       long expires = info.getExpiresUnixMillis();
       return new Row(
@@ -64,7 +78,8 @@ final class BranchCommand {
           expires == 0 ? null : Instant.ofEpochSecond(expires / 1000).toString(),
           info.getRetentionMillis() == 0
               ? null
-              : Durations.format(Duration.ofMillis(info.getRetentionMillis())));
+              : Durations.format(Duration.ofMillis(info.getRetentionMillis())),
+          labels);
     }
 
     String notes() {
@@ -81,15 +96,26 @@ final class BranchCommand {
       if (retention != null) {
         notes.add("retention " + retention);
       }
+      if (labels != null && !labels.isEmpty()) {
+        notes.add(Ascii.truncate(Label.text(labels, ", "), LABELS_SHOWN_MAX, "..."));
+      }
       return String.join("; ", notes);
     }
   }
 
   @Command(name = "list", description = "List the branches, by name.")
   static final class ListAll extends ClientCommand {
+    @Parameters(paramLabel = "GLOB", arity = "0..1", description = "Default: all.")
+    private String glob = Glob.ALL;
+
+    @Mixin private LabelOption labels;
+
     @Override
     void run(Database db) {
-      List<Row> rows = db.branches().stream().map(Row::of).toList();
+      List<Row> rows =
+          db.branches(glob, labels.wanted()).stream()
+              .map(branch -> Row.of(branch, new TreeMap<>(branch.info().getLabelsMap())))
+              .toList();
       var table = new TextTable("NAME", "PARENT", "OWNER", "FORKED AT", "NOTES");
       for (Row row : rows) {
         Object forkedAt = row.forkedAt() == 0 ? "-" : row.forkedAt();
@@ -112,12 +138,19 @@ final class BranchCommand {
         description = "A branch or a glob. Default: all.")
     private String name = "*";
 
+    @Mixin private LabelOption labels;
+
     @Override
     void run(Database db) {
       Glob glob = new Glob(name);
+      Set<String> labelled =
+          labels.isGiven()
+              ? Set.copyOf(Lists.transform(db.select(List.of(name), labels.wanted()), Branch::name))
+              : Set.of();
       List<BranchUsages.Row> rows =
           BranchUsages.fetch(db).stream()
               .filter(row -> row.name().equals(name) || glob.matches(row.name()))
+              .filter(row -> !labels.isGiven() || labelled.contains(row.name()))
               .toList();
       if (rows.isEmpty()) {
         throw new Failure("no branch matches '" + name + "'; see `branch list`");
@@ -150,14 +183,57 @@ final class BranchCommand {
             "For admins: fork a mirror from a clock that is ahead. This cluster's clock leaps there, for good.")
     private boolean allowClockLeap;
 
+    @Option(
+        names = {"-l", "--label"},
+        paramLabel = "NAME=VALUE",
+        description = "Give them this label; may be repeated.")
+    private List<String> pairs = new ArrayList<>();
+
     @Override
     void run(Database db) {
       Branch parent = db.branch(from);
+      Map<String, Map<String, String>> labels = Maps.toMap(names, _ -> LabelOption.parse(pairs));
       long stamp =
-          parent.forkMany(names, at.givenOn(parent), ttl, allowClockLeap).getFirst().forkedAt();
+          parent
+              .forkMany(names, labels, at.givenOn(parent), ttl, allowClockLeap)
+              .getFirst()
+              .forkedAt();
       String what = names.size() == 1 ? names.getFirst() : names.size() + " branches";
       output.result(
           new Forked(names, from, stamp), "Forked %s from %s at %s.".formatted(what, from, stamp));
+    }
+  }
+
+  @Command(name = "label", description = "Set, remove or show a branch's labels.")
+  static final class Label extends ClientCommand {
+    @Parameters(index = "0", paramLabel = "B", description = "The branch.")
+    private String name;
+
+    @Parameters(index = "1..*", paramLabel = "NAME=VALUE", description = "The labels to set.")
+    private List<String> pairs = new ArrayList<>();
+
+    @Option(names = "--remove", paramLabel = "NAME", description = "May be repeated.")
+    private List<String> removed = new ArrayList<>();
+
+    @Override
+    void run(Database db) {
+      Map<String, @Nullable String> changes = new HashMap<>();
+      removed.forEach(label -> changes.put(label, null));
+      changes.putAll(LabelOption.parse(pairs));
+      Branch branch = db.branch(name);
+      if (!changes.isEmpty()) {
+        branch.setLabels(changes);
+      }
+      Map<String, String> labels = branch.labels();
+      output.result(
+          Map.of("name", name, "labels", labels),
+          labels.isEmpty() ? name + " has no labels." : text(labels, "\n"));
+    }
+
+    static String text(Map<String, String> labels, String separator) {
+      return labels.entrySet().stream()
+          .map(label -> Printable.line(label.getKey() + "=" + label.getValue()))
+          .collect(Collectors.joining(separator));
     }
   }
 
@@ -195,9 +271,16 @@ final class BranchCommand {
     @Parameters(paramLabel = "NAME", description = "The branch, or a glob such as 'run-*'.")
     private String name;
 
+    @Mixin private LabelOption labels;
+
     @Override
     void run(Database db) {
-      List<Branch> matches = WILDCARD.matcher(name).find() ? matches(db.branches()) : List.of();
+      List<Branch> matches = List.of();
+      if (labels.isGiven()) {
+        matches = labels.ownMatches(db, List.of(name), false);
+      } else if (WILDCARD.matcher(name).find()) {
+        matches = matches(db.branches());
+      }
       if (matches.isEmpty()) {
         db.deleteBranch(name);
       } else {

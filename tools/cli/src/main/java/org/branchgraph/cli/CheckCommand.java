@@ -24,13 +24,14 @@ final class CheckCommand implements Callable<Integer> {
       description = "The branch, or a glob; may be repeated. Default: all.")
   private List<String> branches = BranchOption.ALL;
 
+  @Mixin private LabelOption labels;
   @Mixin private ClientOptions client;
   @Mixin private Output output;
 
   @Override
   public Integer call() throws IOException {
     try (Database db = client.connectForBulk()) {
-      Inspector.Findings found = db.inspector().check(branches);
+      Inspector.Findings found = db.inspector().check(labels.narrow(db, branches));
       List<String> problems = new ArrayList<>(found.problems());
       for (String node : found.unreachable()) {
         problems.add(

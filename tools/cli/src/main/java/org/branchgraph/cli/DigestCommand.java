@@ -24,6 +24,7 @@ final class DigestCommand extends BulkCommand {
       description = "The branch, or a glob; may be repeated. Default: main.")
   private List<String> branches = List.of("main");
 
+  @Mixin private LabelOption labels;
   @Mixin private AtOption at;
 
   @Override
@@ -41,10 +42,11 @@ final class DigestCommand extends BulkCommand {
 
   /** Each branch has its own tags. */
   private Map<Long, List<String>> byStamp(Database db) {
+    List<String> selected = labels.narrow(db, branches);
     if (!at.isGiven()) {
-      return Map.of(0L, branches);
+      return Map.of(0L, selected);
     }
-    return db.inspector().snapshots(branches, 0).stream()
+    return db.inspector().snapshots(selected, 0).stream()
         .map(named -> db.branch(named.getName()))
         .collect(groupingBy(at::givenOn, LinkedHashMap::new, mapping(Branch::ref, toList())));
   }

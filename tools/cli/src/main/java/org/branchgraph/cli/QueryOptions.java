@@ -42,6 +42,7 @@ final class QueryOptions {
   Duration timeout = Duration.ofMinutes(1);
 
   @Mixin private MessageOption message;
+  @Mixin private LabelOption labels;
 
   Map<String, @Nullable Object> parameters() {
     return Props.parse(parameters);
@@ -59,8 +60,8 @@ final class QueryOptions {
   QueryResult run(Database db, String text, Map<String, @Nullable Object> values) {
     Query query = Query.of(text, values).isolation(isolation).timeout(timeout);
     query = when == null ? query : query.at(when);
-    return isGlob(branch)
-        ? db.query(List.of(branch), query)
+    return isGlob(branch) || labels.isGiven()
+        ? db.query(List.of(branch), labels.wanted(), query)
         : message.on(db.branch(branch)).query(query);
   }
 }

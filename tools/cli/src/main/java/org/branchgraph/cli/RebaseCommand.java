@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.branchgraph.api.Glob;
 import org.branchgraph.api.MergeRequest;
@@ -32,6 +33,7 @@ final class RebaseCommand extends BulkCommand {
   @Parameters(paramLabel = "GLOB", arity = "1..*", description = "The forks, by name or glob.")
   private List<String> patterns;
 
+  @Mixin private LabelOption labels;
   @Mixin private AtOption at;
   @Mixin private MergeOptions options;
 
@@ -43,6 +45,10 @@ final class RebaseCommand extends BulkCommand {
     Map<Integer, Branch> left = new LinkedHashMap<>();
     for (String pattern : patterns) {
       matches(pattern, all).forEach(branch -> left.put(branch.id(), branch));
+    }
+    if (labels.isGiven()) {
+      left.keySet()
+          .retainAll(Set.copyOf(Lists.transform(db.select(patterns, labels.wanted()), Branch::id)));
     }
     boolean alone = left.size() == 1;
     while (!left.isEmpty()) {

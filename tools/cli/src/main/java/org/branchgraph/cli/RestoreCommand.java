@@ -2,8 +2,10 @@ package org.branchgraph.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.branchgraph.api.Manifest;
@@ -114,7 +116,13 @@ final class RestoreCommand extends BulkCommand {
     Restore.Loaded loaded =
         restore.asMirror(
             saved, target, choice.tag(), db::call, Transfer.workers(), transfer::progress);
-    db.branch(loaded.mirror()).fork(target, loaded.stamp());
+    db.branch(loaded.mirror())
+        .forkMany(
+            List.of(target),
+            Map.of(target, restore.labelsOf(saved)),
+            loaded.stamp(),
+            Duration.ZERO,
+            false);
     db.deleteBranch(loaded.mirror());
     requireNothingLeftOut(restore.skippedAfter(saved), List.of());
     transfer.report("Restored", loaded.moved(), loaded.stamp(), List.of(target), List.of());

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.RunStatus;
+import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.branchgraph.pump.ChunkFiles;
 import org.branchgraph.pump.Mirroring;
@@ -92,6 +93,7 @@ final class SyncCommand extends BulkCommand {
   private boolean requireComplete;
 
   @Mixin private CarryOption carrying;
+  @Mixin private LabelOption labels;
 
   private final Consumer<Moved> pace;
 
@@ -113,13 +115,14 @@ final class SyncCommand extends BulkCommand {
     if (way.partner != null) {
       try (Database partner = connectToPartner(way.partner)) {
         sync(
+            db,
             pump,
             mirroring,
             new Partner(partner::call, origin, partner.config().asPartner()),
             transfer);
       }
     } else if (way.folder != null) {
-      List<String> matching = mirroring.select(branches, null, allowEmpty).branches();
+      List<String> matching = labelled(db, mirroring.select(branches, null, allowEmpty));
       Pump.Result sent =
           matching.isEmpty()
               ? Pump.Result.NOTHING
@@ -130,13 +133,21 @@ final class SyncCommand extends BulkCommand {
     }
   }
 
+  private List<String> labelled(Database db, Mirroring.Selection selected) {
+    return labels.isGiven() && !selected.branches().isEmpty()
+        ? labels.ownMatches(db, selected.branches(), allowEmpty).stream().map(Branch::ref).toList()
+        : selected.branches();
+  }
+
   /** Prunes last, so that a sync which fails deletes nothing. */
-  private void sync(Pump pump, Mirroring mirroring, Partner partner, Transfer transfer) {
+  private void sync(
+      Database db, Pump pump, Mirroring mirroring, Partner partner, Transfer transfer) {
     Mirroring.Selection selected = mirroring.select(branches, prune ? partner : null, allowEmpty);
+    List<String> matching = labelled(db, selected);
     Pump.Result sent =
-        selected.branches().isEmpty()
+        matching.isEmpty()
             ? Pump.Result.NOTHING
-            : pump.sync(partner, selected.branches(), chunkSize, pace.andThen(transfer::progress));
+            : pump.sync(partner, matching, chunkSize, pace.andThen(transfer::progress));
     if (verify) {
       output.progress("Comparing digests...");
       List<String> differing = mirroring.differing(sent.branches(), partner);
@@ -160,6 +171,8 @@ final class SyncCommand extends BulkCommand {
           branches.isEmpty()
               ? "say what to send with --branch NAME, or --branch '*' for everything"
               : "--apply takes whatever branches the files hold; leave out --branch");
+    } else if (labels.isGiven() && branches.isEmpty()) {
+      throw new Failure("--apply takes whatever branches the files hold; leave out --label");
     } else if ((prune || verify) && way.partner == null) {
       throw new Failure("--prune and --verify need the partner itself, so they go with --to");
     } else if (requireComplete && way.files.isEmpty()) {

@@ -73,11 +73,11 @@ class DenialTest {
   private static final Map<TokenRole, String> CALLS_BY_LEAST_ROLE =
       Map.of(
           READER,
-          "GetBranch ListBranches ListTags FindStamp Snapshots Diff Digest CheckGraph CheckReplicas"
+          "GetLabels GetBranch ListBranches ListTags FindStamp Snapshots Diff Digest CheckGraph CheckReplicas"
               + " History Table GetStatus GetCollection CutChunks GetSyncProgress ListPartners"
               + " BeginChange ListUsage Match Log GetCommit ListActivity Cancel GetUsage",
           WRITER,
-          "Fork DeleteBranches DeleteBranch UndeleteBranch AlterBranch CreateTag DeleteTag Merge RunPass Plan"
+          "Fork ForkWithLabels SetLabels DeleteBranches DeleteBranch UndeleteBranch AlterBranch CreateTag DeleteTag Merge RunPass Plan"
               + " Release ResolveChange SendChunks ChangeIndex Prepare",
           ADMIN,
           "CreateToken ListTokens RevokeToken RetireNode SplitShard MoveReplica Restore ForgetPartner"

@@ -1,15 +1,20 @@
 package org.branchgraph.core.branch;
 
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchList;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.ForkRequest;
+import org.branchgraph.api.LabelSet;
 import org.branchgraph.api.ListBranchesRequest;
+import org.branchgraph.api.SetLabelsRequest;
 import org.branchgraph.api.UsageList;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
@@ -18,6 +23,8 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClientChange;
+import org.branchgraph.core.catalog.Labels;
 import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.catalog.Retention;
@@ -34,6 +41,7 @@ import org.branchgraph.core.view.Views;
 /** The public calls on branches and tags. */
 public final class BranchApi {
   private static final int PAGE = 2000;
+  private static final int PAGE_BYTES = 1 << 20;
   private static final long REFRESH_MILLIS = 1000;
 
   /** Tells a new tag about the import that it may end. */
@@ -66,6 +74,9 @@ public final class BranchApi {
     api.serve(BranchesGrpc.getListBranchesMethod(), reader, this::list);
     api.serve(BranchesGrpc.getListUsageMethod(), reader, this::usage);
     api.serve(BranchesGrpc.getForkMethod(), writer, this::fork);
+    api.serve(BranchesGrpc.getForkWithLabelsMethod(), writer, this::fork);
+    api.serve(BranchesGrpc.getGetLabelsMethod(), reader, this::labels);
+    api.serve(BranchesGrpc.getSetLabelsMethod(), writer, describing(this::setLabels));
     api.serve(BranchesGrpc.getDeleteBranchMethod(), writer, describing(lifecycle::delete));
     api.serve(
         BranchesGrpc.getDeleteBranchesMethod(),
@@ -107,11 +118,48 @@ public final class BranchApi {
   }
 
   private BranchList list(Caller caller, ListBranchesRequest request, Deadline deadline) {
-    List<Branch> page = page(catalog.refresh(deadline), request);
+    CatalogView view = catalog.refresh(deadline);
+    List<Branch> page = page(view, request);
     lifecycle.tellOfExpiries(_ -> true, deadline);
     BranchList.Builder list = BranchList.newBuilder().setCursor(cursorAfter(page));
-    page.forEach(branch -> list.addBranches(describe(branch)));
+    int bytes = 0;
+    for (Branch branch : page) {
+      BranchInfo info = describe(branch);
+      if (request.getWithLabels()) {
+        info = info.toBuilder().putAllLabels(Labels.of(view, branch.getId())).build();
+        bytes += info.getSerializedSize();
+      }
+      list.addBranches(info);
+      if (bytes > PAGE_BYTES) {
+        return list.setCursor(branch.getName()).build();
+      }
+    }
     return list.build();
+  }
+
+  private LabelSet labels(Caller caller, BranchName request, Deadline deadline) {
+    CatalogView view = catalog.refresh(deadline);
+    int branch = BranchNames.require(view, request.getName()).getId();
+    return LabelSet.newBuilder().putAllLabels(Labels.of(view, branch)).build();
+  }
+
+  private Receipt setLabels(Caller caller, SetLabelsRequest request, Deadline deadline) {
+    ClientChange change = ClientChange.of(caller.token(), request, catalog, clock, deadline);
+    return change.make(
+        update -> {
+          Branch branch =
+              change.requireUnchanged(update, BranchNames.require(update, request.getBranch()));
+          if (branch.getMirror()) {
+            throw INVALID_ARGUMENT.because("a mirror has the labels of its source; set them there");
+          }
+          caller.requireOwnerOf(branch);
+          change.requireUnchanged(update, Labels.TABLE, Integer.toString(branch.getId()));
+          Map<String, String> labels = new HashMap<>(Labels.of(update, branch.getId()));
+          request.getRemoveList().forEach(labels::remove);
+          labels.putAll(request.getSetMap());
+          Labels.put(update, branch.getId(), labels);
+          return Receipt.newBuilder().addBranches(branch.getId());
+        });
   }
 
   private UsageList usage(Caller caller, ListBranchesRequest request, Deadline deadline) {

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToIntFunction;
 import org.branchgraph.api.ForkRequest;
+import org.branchgraph.api.LabelSet;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
@@ -18,6 +19,7 @@ import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.ClusterVersion;
+import org.branchgraph.core.catalog.Labels;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.catalog.Rebases;
@@ -52,9 +54,20 @@ public record Forks(Catalog catalog, Clock clock, Router router, Views views, Vi
             .prepareAndMake(
                 () -> {
                   check(request);
-                  return prepare(caller, request, Branch.newBuilder(), deadline);
+                  ClientChange.Body fork = prepare(caller, request, Branch.newBuilder(), deadline);
+                  return update -> label(update, request, fork.apply(update));
                 });
     return new Lifecycle(catalog, clock, router).awaitShards(receipt, deadline);
+  }
+
+  private static Receipt.Builder label(
+      Catalog.Update update, ForkRequest request, Receipt.Builder forks) {
+    for (int i = 0; i < request.getNamesCount(); i++) {
+      if (request.getLabelsMap().get(request.getNames(i)) instanceof LabelSet given) {
+        Labels.copy(update, forks.getBranches(i), given.getLabelsMap());
+      }
+    }
+    return forks;
   }
 
   /** Returns what adds a fork without a name to the catalog, and gives its id. */
@@ -157,6 +170,9 @@ public record Forks(Catalog catalog, Clock clock, Router router, Views views, Vi
       if (!seen.add(name)) {
         throw ALREADY_EXISTS.because("the name '" + name + "' is given twice");
       }
+    }
+    if (!seen.containsAll(request.getLabelsMap().keySet())) {
+      throw INVALID_ARGUMENT.because("labels are given for a name that is not among the forks");
     }
   }
 

@@ -26,13 +26,15 @@ final class Bulletin {
 
   /** Call it whenever the catalog has changed. */
   void announce() {
-    waiters.forEach(waiter -> waiter.complete(DONE));
-    waiters.clear();
+    if (stored.urgentVersion() == stored.current().version()) {
+      waiters.forEach(waiter -> waiter.complete(DONE));
+      waiters.clear();
+    }
   }
 
   /** Answers when there is news, or after a while. */
   CatalogAnswer poll(CatalogQuestion question) {
-    if (question.getVersion() >= stored.current().version()) {
+    if (question.getVersion() >= stored.urgentVersion()) {
       Promise<Done> woken = new Promise<>();
       waiters.add(woken);
       woken.endsBy(lane.deadline(WAIT_MILLIS));

@@ -1,5 +1,7 @@
 package org.branchgraph.core.catalog;
 
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
 import com.google.protobuf.UInt32Value;
 
 /**
@@ -38,6 +40,14 @@ public record ClusterVersion(String release, int oldest, int newest) {
 
   public static boolean isInForce(int version, CatalogView catalog) {
     return of(catalog) >= version;
+  }
+
+  /** Refuses a user's request for features, named in the plural, that some node may not know. */
+  public static void require(int version, CatalogView catalog, String features) {
+    if (!isInForce(version, catalog)) {
+      throw INVALID_ARGUMENT.because(
+          features + " need all nodes on this release; upgrade them, and run `upgrade finish`");
+    }
   }
 
   /**

@@ -23,6 +23,9 @@ public final class Draft implements Catalog.Update {
   /** So many of a branch's writers fit in what is reckoned for its row. */
   private static final int WRITERS_PER_ROW = 8;
 
+  /** So much of the heap may hold labels, beside their rows. */
+  private static final long LABEL_BYTES_MAX = Runtime.getRuntime().maxMemory() / 16;
+
   private final Edition base;
 
   // Sorted, because neighbouring rows are found and stored faster one after the other.
@@ -31,10 +34,13 @@ public final class Draft implements Catalog.Update {
 
   private final Supplier<Long> writersStored;
   private long writersAdded;
+  private final Supplier<Long> labelBytesStored;
+  private long labelBytesAdded;
 
   Draft(Edition base) {
     this.base = base;
     writersStored = Suppliers.memoize(() -> base.branches().mapToLong(Draft::extraWriters).sum());
+    labelBytesStored = Suppliers.memoize(() -> bytesAt(Labels.TABLE.path(""), true));
   }
 
   /** The first version of a new cluster's catalog. */
@@ -91,6 +97,9 @@ public final class Draft implements Catalog.Update {
     if (table.equals(CatalogTable.BRANCHES) || table.equals(CatalogTable.PINS)) {
       requireRoom(table.path(key));
     }
+    if (table.equals(Labels.TABLE)) {
+      requireRoomForLabels(table.path(key), row);
+    }
     if (table.equals(CatalogTable.BRANCHES)) {
       requireRoomForWriters((Branch) row);
       rename(Integer.parseInt(key), liveName((Branch) row));
@@ -131,6 +140,22 @@ public final class Draft implements Catalog.Update {
     }
   }
 
+  private void requireRoomForLabels(String path, MessageLite row) {
+    long more = row.getSerializedSize() - bytesAt(path, false);
+    labelBytesAdded += more;
+    if (more > 0
+        && labelBytesAdded > 0
+        && labelBytesStored.get() + labelBytesAdded > LABEL_BYTES_MAX) {
+      throw INVALID_ARGUMENT.because(
+          "all labels together may take %s bytes on nodes with this heap, and those of deleted branches count until a retention has passed; shorten some, or give the nodes larger heaps"
+              .formatted(LABEL_BYTES_MAX));
+    }
+  }
+
+  private long bytesAt(String path, boolean prefix) {
+    return base.covered(path, prefix).stream().mapToLong(row -> row.bytes.size()).sum();
+  }
+
   private static long extraWriters(@Nullable Branch branch) {
     return branch == null ? 0 : Math.max(0, branch.getWritersCount() - WRITERS_PER_ROW);
   }
@@ -141,6 +166,9 @@ public final class Draft implements Catalog.Update {
       rename(Integer.parseInt(key), "");
     }
     String path = table.path(key);
+    if (table.equals(Labels.TABLE)) {
+      labelBytesAdded -= bytesAt(path, false);
+    }
     changes.put(path, RowChange.newBuilder().setPath(path).build());
   }
 

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.store.Batch;
@@ -24,6 +25,7 @@ import org.branchgraph.core.store.Store;
  */
 final class StoredCatalog {
   private static final int RECENT_CHANGES_MAX = 20_000;
+  private static final long RECENT_BYTES_MAX = Runtime.getRuntime().maxMemory() / 32;
   private static final byte ROWS = 'r';
   private static final byte VERSION = 'v';
 
@@ -33,6 +35,9 @@ final class StoredCatalog {
 
   /** Every change above this version is among the recent ones. */
   private long recentBase;
+
+  private long recentBytes;
+  private long urgentVersion;
 
   private final Object2LongMap<String> rowHashes = new Object2LongOpenHashMap<>();
   private long digest;
@@ -53,7 +58,8 @@ final class StoredCatalog {
     recentBase = version == null ? 0 : Longs.fromByteArray(version);
     forgetHashes();
     rows.forEach(this::hash);
-    recent.clear();
+    forgetRecent();
+    urgentVersion = recentBase;
     current = Edition.EMPTY.with(recentBase, rows);
   }
 
@@ -74,14 +80,31 @@ final class StoredCatalog {
     if (whole) {
       batch.clear(KeyRange.ofKind(group, ROWS));
       forgetHashes();
-      recent.clear();
+      forgetRecent();
       recentBase = delta.getVersion();
     } else {
       remember(changes);
     }
+    if (whole || !onlyLabels(changes)) {
+      urgentVersion = delta.getVersion();
+    }
     changes.forEach(this::hash);
     store(changes, delta.getVersion(), batch);
     current = (whole ? Edition.EMPTY : current).with(delta.getVersion(), changes);
+  }
+
+  /**
+   * The last version that is worth waking other nodes for. Later ones travel when their polls end
+   * anyway, so thousands of scenarios that set labels add no message.
+   */
+  long urgentVersion() {
+    return urgentVersion;
+  }
+
+  private static boolean onlyLabels(List<RowChange> changes) {
+    Predicate<RowChange> isLabels = row -> row.getPath().startsWith(Labels.TABLE.path(""));
+    Predicate<RowChange> isReceipt = row -> row.getPath().startsWith(ChangeReceipts.TABLE.path(""));
+    return changes.stream().anyMatch(isLabels) && changes.stream().allMatch(isLabels.or(isReceipt));
   }
 
   /** The sum of its rows' hashes. Two ledgers of one version have parted if theirs differ. */
@@ -119,9 +142,17 @@ final class StoredCatalog {
 
   private void remember(List<RowChange> changes) {
     recent.addAll(changes);
-    while (recent.size() > RECENT_CHANGES_MAX) {
-      recentBase = recent.removeFirst().getVersion();
+    changes.forEach(change -> recentBytes += change.getValue().size());
+    while (recent.size() > RECENT_CHANGES_MAX || recentBytes > RECENT_BYTES_MAX) {
+      RowChange oldest = recent.removeFirst();
+      recentBytes -= oldest.getValue().size();
+      recentBase = oldest.getVersion();
     }
+  }
+
+  private void forgetRecent() {
+    recent.clear();
+    recentBytes = 0;
   }
 
   /** What brings the asker's copy up to date. */

@@ -22,6 +22,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
+import org.branchgraph.core.catalog.Labels;
 import org.branchgraph.core.catalog.OldImports;
 import org.branchgraph.core.catalog.Picked;
 import org.branchgraph.core.catalog.Receipt;
@@ -156,6 +157,9 @@ public record Restorer(
         named.put(branch, entry);
         rows.add(copy, Ages.confirmedBy(update, now).expireIn(timeToLive(entry, now), branch));
         Retention.setOwn(update, copy.layer(), Math.clamp(entry.getRetention(), 0, now));
+        if (entry.getLabelsCount() > 0) {
+          Labels.copy(update, copy.layer(), entry.getLabelsMap());
+        }
         SyncPins.pinRestored(update, copy.layer(), copy.last());
         backup.pin(update, copy).forEach(tag -> restored.addLostTags(name + "@" + tag));
         restored

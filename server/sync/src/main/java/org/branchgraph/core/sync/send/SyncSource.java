@@ -144,7 +144,10 @@ public final class SyncSource {
       throw INVALID_ARGUMENT.because(unfit.getFirst());
     }
     new NameSearch(catalog.view(), deadline).requireUnambiguous(request.getBranchesList());
-    return planFor(fit, caller, request, deadline).toBuilder().addAllUnfit(unfit).build();
+    CatalogView before = catalog.refresh(deadline);
+    SyncPlan plan = planFor(fit, caller, request, deadline);
+    return new SentLabels(before, catalog.view())
+        .addTo(plan).toBuilder().addAllUnfit(unfit).build();
   }
 
   private SyncPlan planFor(
