@@ -8,7 +8,7 @@ Among 600 machines one is often down, and rows of deleted forks fill the catalog
 | What could go wrong | What prevents it |
 | --- | --- |
 | The node comes back, and commits a transaction whose reads were swept | It gets a lease only by removing the row, and so learns that it was given up. Transactions that began before cannot commit. Its floor for snapshots starts anew, as after a restart |
-| It commits before it has reached the catalog | From two minutes after its last renewal, each commit that follows a read also has the shards check that no named entity was flagged or swept since the snapshot |
+| It commits before it has reached the catalog | Every shard has logged a version of the catalog that shows the node as given up, and refuses commits and reads that go by an older one. Only then is the node passed over |
 | It reads what has been pruned | Shards already refused reads below their horizon, and pinned reads by an older catalog than the one that they pruned by. What a fork inherits [lacked that check](../bugs/collection/erased-fork-read-after-a-cut.md) |
 
 The second row matters for a weak `put`. Without the check it brought a swept entity back alone, without the rest of its cycle.
@@ -24,5 +24,20 @@ The second row matters for a weak `put`. Without the check it brought a swept en
 **Tests.** `DeadNodeTest` cuts off, pauses or crashes a node whose transactions have read rings of garbage, and brings it back at a random moment while passes run. It passed 15 seeds of each of its four absences.
 With the shards' check taken out, one of 12 plays broke a ring. On four real nodes, collection went on 219 s after one was killed, and that node later rejoined.
 
-**What remains.** Whether a commit carries the check still depends on the node's two clocks, with a margin of 30 s. If both stand still, a weak `put` in the moment after its return can revive a swept entity. No link can dangle, and nothing reachable is lost.
+## The fence in place of a timer
+
+At first a node judged by its own clocks whether it might have been given up: from two minutes after its last renewal, its commits had the shards check that no sweep had touched what they named. The margin was 30 s, and a machine whose clocks both stand still has none.
+The missing fact was on the other side: a shard did not know that somebody had been given up.
+
+| Option | Verdict |
+| --- | --- |
+| Always send that check | A range read in every commit that follows a read, and false conflicts with flags, which a weak transaction must not have |
+| Have the check look only for sweeps | Still false for a blind `put` of an id that was rightly swept meanwhile, and no help for reads |
+| Each sweep's commit and each pruning carries the version | Two new paths into the shards' state |
+| **Tell all shards once, before the collector may pass the node over** | Chosen. Shards already store a catalog version below which they serve nobody, for erased forks, and every read and every user's commit is already checked against it. So no request has a new field |
+
+The gateway checks its own row in the very copy of the catalog whose version an attempt carries. The check of flags, the wait for the catalog and the second lease are deleted.
+The price is one log entry on each shard, and that nobody is passed over while some shard has no majority. `DeadNodeTest.shardsTakeNoCommitFromANodeThatHasNotHeardThatItWasGivenUp` lets the node reach the shards but not the catalog.
+
+**What remains.** A node that is retired in its absence is passed over after 150 s of silence and is not fenced; its reads still go by the age of its catalog.
 A node that refuses connections for a few seconds, as in a restart, still defers that pass's garbage.

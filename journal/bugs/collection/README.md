@@ -16,3 +16,4 @@
 | [touched-garbage-stays](touched-garbage-stays.md) | Inherited garbage stays in a fork whose edits left it unchanged |
 | [vast-cycle-stays](vast-cycle-stays.md) | A garbage cycle whose ids do not fit in memory stays |
 | [weak-commit-conflicts-after-a-cut](weak-commit-conflicts-after-a-cut.md) | A weak commit conflicted after a cut of two minutes |
+| [wide-commit-never-meets-all-leaders](wide-commit-never-meets-all-leaders.md) | A sweep's commits on thousands of shards hardly ever passed |

@@ -1,5 +1,6 @@
 package org.branchgraph.core.node;
 
+import org.branchgraph.core.cluster.recovery.GivenUpNodes;
 import org.branchgraph.core.access.TokenApi;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.branch.BranchApi;
@@ -107,6 +108,7 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
     new Preparation(gateway.rpc(), gateway.catalog()).watchForks();
     new Janitor(gateway.catalog(), gateway.clock(), gateway.router()).register(duties);
     new Upgrades(gateway.catalog(), gateway.clock(), gateway.router(), membership).register(duties);
+    new GivenUpNodes(gateway.catalog(), gateway.router()).register(duties);
     membership
         .steward()
         .afterEachRound(new TornCommits(gateway.catalog(), gateway.router())::startIfDue);

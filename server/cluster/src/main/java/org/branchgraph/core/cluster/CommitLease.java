@@ -30,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class CommitLease implements Presence {
   public static final long MILLIS = 600_000;
 
-  /** A row that stops the renewals is younger than the last one. The rest is for the clocks. */
-  private static final long CERTAIN_MILLIS = LeaseStops.GIVE_UP_MILLIS_MIN * 4 / 5;
-
   private static final long RENEWAL_MILLIS = 60_000;
   private static final long ATTEMPT_MILLIS = 2000;
   private static final long RETRY_MILLIS = 5000;
@@ -48,11 +45,10 @@ public final class CommitLease implements Presence {
   private final Catalog catalog;
   private final ClusterClock clock;
   private volatile @Nullable End end;
-  private volatile @Nullable End certainUntil;
   private final AtomicLong returns = new AtomicLong();
 
   /** It outlasts a removal of the row whose answer is lost. */
-  private boolean wasGivenUp;
+  private volatile boolean wasGivenUp;
 
   private Promise<Done> wanted = new Promise<>();
 
@@ -72,8 +68,7 @@ public final class CommitLease implements Presence {
     }
   }
 
-  @Override
-  public void inquire() {
+  private void inquire() {
     lane.execute(() -> wanted.complete(DONE));
   }
 
@@ -93,7 +88,7 @@ public final class CommitLease implements Presence {
 
   /** As {@link #require}. A lease that has lapsed is renewed as soon as anybody asks. */
   boolean isHeld(long nanos) {
-    if (isBefore(end, nanos)) {
+    if (end instanceof End limit && nanos < limit.nanos() && clock.wall() < limit.wall()) {
       return true;
     }
     inquire();
@@ -106,12 +101,8 @@ public final class CommitLease implements Presence {
   }
 
   @Override
-  public boolean isCertain(long nanos) {
-    return isBefore(certainUntil, nanos);
-  }
-
-  private boolean isBefore(@Nullable End limit, long nanos) {
-    return limit != null && nanos < limit.nanos() && clock.wall() < limit.wall();
+  public boolean isGivenUp(CatalogView view) {
+    return wasGivenUp || LeaseStops.isGivenUp(view, self);
   }
 
   private void keepRenewing() {
@@ -125,7 +116,6 @@ public final class CommitLease implements Presence {
   /** It counts from before the question, whose answer a majority of the catalog confirms. */
   private void renew() {
     End next = endIn(MILLIS);
-    End certain = endIn(CERTAIN_MILLIS);
     long began = clock.isAgreed() ? clock.now() : 0;
     Deadline deadline = lane.deadline(ATTEMPT_MILLIS);
     if (catalog.refresh(deadline).get(LeaseStops.TABLE, self) != null) {
@@ -137,10 +127,9 @@ public final class CommitLease implements Presence {
           });
     }
     if (wasGivenUp) {
-      wasGivenUp = false;
       returns.incrementAndGet();
+      wasGivenUp = false;
     }
-    certainUntil = certain;
     end = next;
     state.setLeaseStart(began);
   }

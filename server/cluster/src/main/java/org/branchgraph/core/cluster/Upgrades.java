@@ -31,7 +31,6 @@ import org.slf4j.LoggerFactory;
 public record Upgrades(Catalog catalog, Clock clock, Router router, Membership membership) {
   private static final Logger LOG = LoggerFactory.getLogger(Upgrades.class);
   private static final long RETRY_MILLIS = 30_000;
-  private static final int SHARDS_AT_ONCE = 128;
 
   public void register(Api api) {
     api.serve(SettingsGrpc.getFinishUpgradeMethod(), Caller.Role.ADMIN, this::finish);
@@ -109,26 +108,9 @@ public record Upgrades(Catalog catalog, Clock clock, Router router, Membership m
   private void tellShards(Deadline deadline) {
     int version = ClusterVersion.of(catalog.view());
     AdminCommand entry = AdminCommand.newBuilder().setVersion(version).build();
-    // A shard that is split off meanwhile takes another round.
-    while (version > Math.max(1, Figure.VERSION_LOGGED.in(catalog.view()))) {
-      List<Shard> shards = List.copyOf(catalog.refresh(deadline).shards());
-      List<Boolean> unsplit =
-          Parallel.map(
-              router.lane(),
-              shards,
-              SHARDS_AT_ONCE,
-              shard ->
-                  router
-                          .leaderCall(shard.getId(), ShardCalls.ADMIN_COMMAND, entry, deadline)
-                          .getShard()
-                          .getTo()
-                      == shard.getTo());
-      if (unsplit.contains(false)) {
-        deadline.backOff(
-            Integer.MAX_VALUE, UNAVAILABLE.because("a shard is being split; try again"));
-      } else {
-        catalog.change(deadline, update -> Figure.VERSION_LOGGED.set(update, version));
-      }
+    if (version > Math.max(1, Figure.VERSION_LOGGED.in(catalog.view()))) {
+      new AllShards(catalog, router).tell(entry, deadline);
+      catalog.change(deadline, update -> Figure.VERSION_LOGGED.set(update, version));
     }
   }
 }

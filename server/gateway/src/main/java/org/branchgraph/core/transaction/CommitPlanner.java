@@ -1,5 +1,7 @@
 package org.branchgraph.core.transaction;
 
+import java.util.function.Consumer;
+import org.branchgraph.core.catalog.CatalogView;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.primitives.Longs;
@@ -74,13 +76,14 @@ final class CommitPlanner implements AutoCloseable {
    *
    * @param shell the request without what it reads, checks and writes
    */
-  long run(CommitRequest shell, Caller author) {
-    return transactions.committer(work.deadline()).commit(new Plans(shell), author);
+  long run(CommitRequest shell, Caller author, Consumer<CatalogView> precondition) {
+    return transactions.committer(work.deadline()).commit(new Plans(shell, precondition), author);
   }
 
   /** Those of one call. */
   private final class Plans implements CommitSource {
     private final CommitRequest shell;
+    private final Consumer<CatalogView> precondition;
     private final Deadline deadline = work.deadline();
     private final Account account = deadline.account();
     private final long usedBefore = account.used();
@@ -89,8 +92,9 @@ final class CommitPlanner implements AutoCloseable {
     private boolean nearLimit;
     private boolean planned;
 
-    Plans(CommitRequest shell) {
+    Plans(CommitRequest shell, Consumer<CatalogView> precondition) {
       this.shell = shell;
+      this.precondition = precondition;
       basis = basisFor(shell, 0);
     }
 
@@ -110,6 +114,11 @@ final class CommitPlanner implements AutoCloseable {
         planned = true;
       }
       return request;
+    }
+
+    @Override
+    public void requireAllowedBy(CatalogView view) {
+      precondition.accept(view);
     }
 
     private long drawn() {

@@ -108,20 +108,6 @@ public final class Rescues {
     }
   }
 
-  /** Fails a commit if an entity that these edits name was flagged or swept since the snapshot. */
-  Reads unsweptCondition(List<WritePlan.Step> steps) {
-    List<Span> flags = new ArrayList<>();
-    Set<String> named = new HashSet<>();
-    for (WritePlan.Step step : steps) {
-      namedBy(step).filter(named::add).forEach(id -> flags.add(Spans.of(Keys.condemned(id))));
-    }
-    return Reads.newBuilder()
-        .setSince(transaction.snapshot())
-        .addAllSpans(Span.toMessages(flags))
-        .setCollector(true)
-        .build();
-  }
-
   static Stream<String> namedBy(WritePlan.Step step) {
     return switch (step) {
       case WritePlan.EditStep made -> {

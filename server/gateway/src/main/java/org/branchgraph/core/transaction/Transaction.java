@@ -1,5 +1,6 @@
 package org.branchgraph.core.transaction;
 
+import org.branchgraph.core.catalog.CatalogView;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
@@ -306,37 +307,16 @@ public final class Transaction extends Bag.Member {
     if (checksId) {
       shell.setIdPosition(CommitAttempt.positionOf(id, layers.id()));
     }
-    boolean isGuarded =
-        kind == Kind.WRITER && snapshot.stamp() != 0 && guardAgainstUnseenSweeps(shell);
-    try {
-      return commits.run(shell.build(), author);
-    } catch (Failure failure) {
-      // The guard is no read of the user's, and a weak transaction never conflicts.
-      throw isGuarded && !begin.getStrong() && failure.kind() == Failure.Kind.CONFLICT
-          ? endedInCut()
-          : failure;
-    }
+    boolean hasRead = kind == Kind.WRITER && snapshot.stamp() != 0;
+    return commits.run(shell.build(), author, hasRead ? this::requireHeld : view -> {});
   }
 
-  /**
-   * The collector does not wait for a node that was given up. One that may be, and cannot ask, has
-   * the shards check that no sweep has touched what the commit names. Returns whether they must.
-   */
-  private boolean guardAgainstUnseenSweeps(CommitRequest.Builder shell) {
-    transactions.awaitPresence(beganAt, deadline());
-    // In this order, since a node counts its return before it is certain again.
-    boolean inDoubt = transactions.mayBeGivenUp();
-    if (transactions.returns() != returnsBefore) {
-      throw endedInCut();
-    } else if (inDoubt) {
-      shell.addReads(rescues().unsweptCondition(steps));
+  /** The collector does not wait for the transactions of a node that was given up. */
+  private void requireHeld(CatalogView view) {
+    if (transactions.wasGivenUpSince(returnsBefore, view)) {
+      throw UNAVAILABLE.because(
+          "this transaction ended while its node was cut off, so it cannot write; run it again");
     }
-    return inDoubt;
-  }
-
-  private static Failure endedInCut() {
-    return UNAVAILABLE.because(
-        "this transaction ended while its node was cut off, so it cannot write; run it again");
   }
 
   private long after() {

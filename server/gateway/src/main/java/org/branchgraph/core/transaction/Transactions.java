@@ -1,5 +1,6 @@
 package org.branchgraph.core.transaction;
 
+import org.branchgraph.core.catalog.CatalogView;
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 
 import java.util.HashMap;
@@ -42,10 +43,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The open transactions of one lane. */
 public final class Transactions {
-  private static final long OLD_TRANSACTION = 30 * Stamps.SECOND;
-  private static final long PRESENCE_MILLIS = 5000;
-  private static final long PRESENCE_POLL_MILLIS = 100;
-
   private static final long LEASE_MILLIS = 30_000;
   private static final int LARGE_DELETES_AT_ONCE = 2;
 
@@ -105,22 +102,10 @@ public final class Transactions {
     return now;
   }
 
-  /**
-   * Gives a node that has just come back the time to learn that it was not given up. Only an old
-   * transaction waits for that, so that the others are not slowed while the catalog is down.
-   */
-  void awaitPresence(long beganAt, Deadline deadline) {
-    if (mayBeGivenUp() && snapshots.clock().now() - beganAt > OLD_TRANSACTION) {
-      Deadline patience = deadline.halfWithin(PRESENCE_MILLIS);
-      while (mayBeGivenUp() && !patience.passed()) {
-        presence.inquire();
-        lane.sleep(PRESENCE_POLL_MILLIS);
-      }
-    }
-  }
-
-  boolean mayBeGivenUp() {
-    return !presence.isCertain(lane.nanos());
+  /** Whether the collector may have gone on without this node since it had so many returns. */
+  boolean wasGivenUpSince(long returnsBefore, CatalogView view) {
+    // In this order, since a node counts its return before it ceases to be given up.
+    return presence.isGivenUp(view) || returns() != returnsBefore;
   }
 
   /** Has traversals take their links from there. */

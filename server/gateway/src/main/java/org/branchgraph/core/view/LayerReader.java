@@ -59,7 +59,7 @@ public final class LayerReader {
     LayerPagesMessage ask(int shard, List<Span> spans, int room);
   }
 
-  /** No node is given up sooner, and until then pruning waits for it. */
+  /** Pruning waits longer for any node. */
   private static final long TRUSTED_CATALOG_MILLIS = 120_000;
 
   private final Router router;
@@ -210,7 +210,8 @@ public final class LayerReader {
 
   /**
    * A node that has long been away may not know that a fork is gone, with the versions that it
-   * held. Replicas then check the node's version of the catalog, which they do only for a scan.
+   * held. One that was given up is fenced, but one that was retired in its absence is not. Replicas
+   * then check the node's version of the catalog, which they do only for a scan.
    */
   boolean mayMissErasures() {
     return catalog.ageMillis() > TRUSTED_CATALOG_MILLIS;

@@ -14,17 +14,14 @@ public interface Presence {
         }
 
         @Override
-        public boolean isCertain(long nanos) {
-          return true;
+        public boolean isGivenUp(CatalogView view) {
+          return false;
         }
       };
 
   /** How often this process has found that it had been given up, and has had that taken back. */
   long returns();
 
-  /** Whether it cannot have been given up since its last return. */
-  boolean isCertain(long nanos);
-
-  /** Has it ask the catalog now. Does not wait. */
-  default void inquire() {}
+  /** Whether the view says so, or the node has yet to count the return that the view shows. */
+  boolean isGivenUp(CatalogView view);
 }

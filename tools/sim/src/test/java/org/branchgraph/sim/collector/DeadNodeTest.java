@@ -244,6 +244,34 @@ class DeadNodeTest {
         });
   }
 
+  /** The node reaches the shards but not the catalog, so only they can tell it. */
+  @Test
+  void shardsTakeNoCommitFromANodeThatHasNotHeardThatItWasGivenUp() {
+    Scene.play(
+        1,
+        FOUR.withRetention(20_000),
+        scene -> {
+          SimNode node = scene.cluster.bystander();
+          Scene others = scene.without(node);
+          draw(others.main, "ring>ring/b>ring");
+          SimBranch remote = scene.cluster.client(node).branch(others.main);
+          remote.read(tx -> tx.get("ring"));
+          SimTransaction open = remote.weak();
+          present(open, "ring");
+          scene.cluster.isolate(List.of(node));
+          scene.world.sleep(SILENCE_MILLIS);
+          others.collect();
+          assertThat(entities(others.main)).isEmpty();
+
+          scene.cluster.starveOfCatalog(node);
+          scene.world.network().heal();
+          scene.world.sleep(5000);
+          open.put("ring", "T", Map.of(), ByteString.EMPTY);
+          assertThat(ClientError.codeOf(open::commit)).isEqualTo(ErrorCode.UNAVAILABLE);
+          assertThat(entities(others.main)).isEmpty();
+        });
+  }
+
   private static void holdsAgain(Scene scene, SimBranch branch, SimBranch remote) {
     draw(branch, "held");
     SimTransaction tx = remote.strong();

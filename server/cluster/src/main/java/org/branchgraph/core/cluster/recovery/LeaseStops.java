@@ -42,8 +42,6 @@ import org.slf4j.LoggerFactory;
  * journal/design/dead-nodes.md.
  */
 public final class LeaseStops {
-  private static final Logger LOG = LoggerFactory.getLogger(LeaseStops.class);
-
   /** By peer address. */
   public static final CatalogTable<LeaseStop> TABLE =
       new CatalogTable<>("lease-stop", LeaseStop.parser());
@@ -52,7 +50,7 @@ public final class LeaseStops {
   private static final long WAIT_MILLIS = CommitLease.MILLIS + 10_000;
 
   /** No node is given up before its row is so old, and then only if no process is there. */
-  public static final long GIVE_UP_MILLIS_MIN = 150_000;
+  private static final long GIVE_UP_MILLIS_MIN = 150_000;
 
   /** For one that may only be cut off. It has taken no commits for five minutes by then. */
   private static final long GIVE_UP_MILLIS_MAX = 900_000;
@@ -81,6 +79,10 @@ public final class LeaseStops {
   }
 
   /** Whether the collector may pass the node over. The view must be a current one. */
+  public static boolean isFenced(CatalogView view, String node) {
+    return view.get(TABLE, node) instanceof LeaseStop stop && stop.getFenced();
+  }
+
   public static boolean isGivenUp(CatalogView view, String node) {
     return view.get(TABLE, node) instanceof LeaseStop stop && stop.getGivenUp();
   }
@@ -99,7 +101,6 @@ public final class LeaseStops {
     for (String node : due) {
       if ((!running.contains(node) || ageMillis(view, node) >= GIVE_UP_MILLIS_MAX)
           && view.get(TABLE, node) instanceof LeaseStop stop) {
-        LOG.warn("Collection goes on without {}, whose transactions are given up", node);
         catalog.change(
             lane.deadline(PERIOD_MILLIS),
             update -> {
@@ -143,7 +144,10 @@ public final class LeaseStops {
           nodes.stream()
               .filter(node -> update.get(TABLE, node) != null && !isStamped(update, node))
               .forEach(
-                  node -> update.put(TABLE, node, now.setGivenUp(isGivenUp(update, node)).build()));
+                  node -> {
+                    now.setGivenUp(isGivenUp(update, node)).setFenced(isFenced(update, node));
+                    update.put(TABLE, node, now.build());
+                  });
         });
   }
 

@@ -241,7 +241,7 @@ public final class Fences {
     CatalogView view = catalog.view();
     return Maps.filterValues(
             view.rows(CatalogTable.NODES, ""),
-            node -> !node.getStopped() && !LeaseStops.isGivenUp(view, node.getAddress()))
+            node -> !node.getStopped() && !LeaseStops.isFenced(view, node.getAddress()))
         .keySet();
   }
 

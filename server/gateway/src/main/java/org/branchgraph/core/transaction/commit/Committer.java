@@ -57,6 +57,11 @@ public final class Committer {
   /** A commit on more is waited for longer: it is as slow as the slowest, and dear to settle. */
   private static final int FEW_SHARDS = 32;
 
+  /** The other shards hold their locks meanwhile, so it does not wait out an outage. */
+  private static final long NEXT_LEADER_MILLIS = 500;
+
+  private static final int NEXT_LEADERS_MAX = 3;
+
   private static final long BARRIER_MILLIS = 2000;
   private static final long BARRIER_WAIT_MILLIS = 20;
 
@@ -152,10 +157,10 @@ public final class Committer {
     } catch (Failure failure) {
       return new Failed(failure);
     }
-    return request == null ? new Unfinished() : attempt(request, author);
+    return request == null ? new Unfinished() : attempt(request, source, author);
   }
 
-  private AttemptOutcome attempt(CommitRequest.Builder whole, Caller author) {
+  private AttemptOutcome attempt(CommitRequest.Builder whole, CommitSource source, Caller author) {
     attempts = Math.max(attempts, CommitAttempt.beforeFirstOf(whole.getClaim()));
     whole.setToken(author.token());
     if (clock.isAgreed()) {
@@ -164,6 +169,7 @@ public final class Committer {
     long beganNanos = router.lane().nanos();
     CatalogView map = router.map();
     try {
+      source.requireAllowedBy(map);
       permit(author, map, whole);
       return new Committed(dispatch(map, whole.setAttempt(++attempts).build(), author.user()));
     } catch (Failure failure) {
@@ -303,7 +309,49 @@ public final class Committer {
     if (leaders.length == 1 && replies.getFirst().settle() == null) {
       return replies.getFirst().await().getStamp();
     }
-    return coordinate(parts, replies);
+    boolean wide = leaders.length > FEW_SHARDS;
+    return coordinate(parts, wide ? followingLeaders(parts, replies, tries) : replies);
+  }
+
+  /**
+   * Among thousands of shards some leader has always just changed, so no attempt would ever pass.
+   * A node that does not lead has done nothing, and its part of the same attempt goes to the next.
+   */
+  private List<Promise<Stamped>> followingLeaders(
+      List<Share> parts, List<Promise<Stamped>> firstReplies, int tries) {
+    List<Promise<Stamped>> replies = new ArrayList<>(parts.size());
+    for (Share part : parts) {
+      Promise<Stamped> reply = new Promise<>();
+      firstReplies
+          .get(replies.size())
+          .onDone(
+              first ->
+                  reply.follow(
+                      missedLeader(first)
+                          ? router.lane().spawn(() -> sendToNextLeader(part, first, tries))
+                          : first));
+      replies.add(reply);
+    }
+    return replies;
+  }
+
+  private Stamped sendToNextLeader(Share part, Promise<Stamped> first, int tries) {
+    Deadline patience = deadline.halfWithin(NEXT_LEADER_MILLIS);
+    Promise<Stamped> reply = first;
+    for (int sent = 0; sent < NEXT_LEADERS_MAX && missedLeader(reply); sent++) {
+      Promise<String> leader = router.lane().spawn(() -> router.leaderOf(part.shard(), patience));
+      if (leader.settle() != null) {
+        break;
+      }
+      Deadline oneTry = router.oneTry(deadline, tries, part.request());
+      reply = router.send(leader.await(), part.shard(), ShardCalls.COMMIT, part.request(), oneTry);
+      reply.settle();
+    }
+    return reply.await();
+  }
+
+  private static boolean missedLeader(Promise<?> reply) {
+    return reply.failure() instanceof Failure failure && failure.kind() == WRONG_REPLICA;
   }
 
   private long coordinate(List<Share> parts, List<Promise<Stamped>> replies) {

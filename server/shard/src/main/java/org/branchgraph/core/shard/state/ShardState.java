@@ -490,6 +490,7 @@ public final class ShardState {
     }
 
     private void raiseHorizon(Horizon horizon) {
+      next.setForgottenIn(Math.max(next.getForgottenIn(), horizon.getGivenUpIn()));
       Horizon.Builder raised = next.getHorizonBuilder();
       raised.setReads(Math.max(raised.getReads(), horizon.getReads()));
       raised.setCatalogVersion(Math.max(raised.getCatalogVersion(), horizon.getCatalogVersion()));
