@@ -1,6 +1,5 @@
 package org.branchgraph.core.node;
 
-import org.branchgraph.core.cluster.recovery.GivenUpNodes;
 import org.branchgraph.core.access.TokenApi;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.branch.BranchApi;
@@ -12,6 +11,7 @@ import org.branchgraph.core.cluster.ClusterApi;
 import org.branchgraph.core.cluster.Duties;
 import org.branchgraph.core.cluster.Membership;
 import org.branchgraph.core.cluster.Upgrades;
+import org.branchgraph.core.cluster.recovery.GivenUpNodes;
 import org.branchgraph.core.cluster.recovery.TornCommits;
 import org.branchgraph.core.collector.CollectorApi;
 import org.branchgraph.core.commits.BranchLog;

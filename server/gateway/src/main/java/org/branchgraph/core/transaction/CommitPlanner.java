@@ -1,12 +1,12 @@
 package org.branchgraph.core.transaction;
 
-import java.util.function.Consumer;
-import org.branchgraph.core.catalog.CatalogView;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.primitives.Longs;
 import java.util.List;
+import java.util.function.Consumer;
 import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;

@@ -6,7 +6,6 @@ import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.collect.Lists;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -27,7 +26,6 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.shard.Reads;
 import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.transaction.plan.RecordSource;
 import org.branchgraph.core.transaction.plan.WritePlan;

@@ -1,6 +1,5 @@
 package org.branchgraph.core.transaction;
 
-import org.branchgraph.core.catalog.CatalogView;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
@@ -17,6 +16,7 @@ import org.branchgraph.api.CommitId;
 import org.branchgraph.api.Edit;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.graph.Keys;
@@ -29,7 +29,6 @@ import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Bag;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.shard.Claim;
 import org.branchgraph.core.shard.CommitAttempt;
 import org.branchgraph.core.shard.CommitRequest;

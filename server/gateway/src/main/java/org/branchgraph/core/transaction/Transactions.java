@@ -1,6 +1,5 @@
 package org.branchgraph.core.transaction;
 
-import org.branchgraph.core.catalog.CatalogView;
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import org.branchgraph.api.Inheritance;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Presence;
 import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.graph.Span;
@@ -26,7 +26,6 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.JobGate;
 import org.branchgraph.core.runtime.Lane;
-import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.Claim;
 import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.Reads;

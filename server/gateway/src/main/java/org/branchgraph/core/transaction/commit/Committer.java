@@ -314,8 +314,8 @@ public final class Committer {
   }
 
   /**
-   * Among thousands of shards some leader has always just changed, so no attempt would ever pass.
-   * A node that does not lead has done nothing, and its part of the same attempt goes to the next.
+   * Among thousands of shards some leader has always just changed, so no attempt would ever pass. A
+   * node that does not lead has done nothing, and its part of the same attempt goes to the next.
    */
   private List<Promise<Stamped>> followingLeaders(
       List<Share> parts, List<Promise<Stamped>> firstReplies, int tries) {
