@@ -62,7 +62,7 @@ final class Amounts {
       for (var moved : scenarios.all().get(scenario).moved().entrySet()) {
         entry.clear().putInt(scenario).putInt(moved.getKey()).putLong(moved.getValue());
         // A fork is checked in one place, in few reads. Main may be too large for that.
-        int part = scenario == 0 ? moved.getKey() % parts : Scenarios.checkerOf(scenario, parts);
+        int part = scenario == 0 ? moved.getKey() % parts : scenarios.checkerOf(scenario, parts);
         outputs.get(part).write(entry.array(), 0, ENTRY_BYTES);
       }
     }

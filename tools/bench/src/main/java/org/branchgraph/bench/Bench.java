@@ -1,5 +1,6 @@
 package org.branchgraph.bench;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Comparator;
@@ -35,6 +36,7 @@ public final class Bench {
   private final Branch main;
   private final LongRetention retention;
   private final Garbage garbage;
+  private final Rehearsal rehearsal;
   private final Findings findings = new Findings();
   private final Result result = new Result();
 
@@ -55,6 +57,7 @@ public final class Bench {
     this.main = Patience.get(() -> database.branch("main"));
     this.retention = new LongRetention(database, main);
     this.garbage = new Garbage(basin, main, retention);
+    this.rehearsal = new Rehearsal(workload, venue, progress);
   }
 
   public static Result run(Workload workload, Venue venue, Progress progress) {
@@ -88,12 +91,14 @@ public final class Bench {
   }
 
   private Result run() {
-    try (retention) {
-      return runPhases();
+    try (retention;
+        rehearsal;
+        var clients = new Clients(workload, database, team)) {
+      return runPhases(clients);
     }
   }
 
-  private Result runPhases() {
+  private Result runPhases(Clients clients) {
     result.put("client_tls", !venue.config().ca().isEmpty());
     requireBasinAsStated();
     Config partner = workload.sync() && team.isFirst() ? venue.partner() : null;
@@ -103,18 +108,16 @@ public final class Bench {
     SyncBatch batch = size == null ? null : new SyncBatch(workload, size, database, venue.run());
     if (sync != null && batch != null) {
       batch.forkParent(main);
-      sync.mirror(batch.branches());
+      Tasks.together(List.of(() -> sync.mirror(batch.branches()), this::load));
+    } else {
+      load();
     }
-    load();
     if (sync != null && batch == null) {
       sync.mirror(List.of("main"));
     }
-    Scenarios scenarios = mix();
+    rehearsal.begin();
+    Scenarios scenarios = mix(clients, batch);
     gatherFindings();
-    if (batch != null) {
-      progress.accept("Writing the changes for the sync");
-      batch.write(team);
-    }
     if (sync != null) {
       Pump.Result sent = sync.sync(batch != null ? batch.branches() : scenarios.branches());
       progress.phaseEnded(result);
@@ -182,32 +185,7 @@ public final class Bench {
     result.put("load_seconds", Tasks.secondsSince(start));
   }
 
-  private Scenarios mix() {
-    Integer separate = workload.separateClients();
-    if (separate == null) {
-      return mix(List.of(database));
-    }
-    // Another process's client has its stand-in here, for the checks.
-    List<Database> clients =
-        IntStream.range(0, separate)
-            .mapToObj(
-                client ->
-                    dealsOutClients() && !team.owns(client)
-                        ? database
-                        : Database.connect(venue.config().withStreams(1)))
-            .toList();
-    try {
-      return mix(clients);
-    } finally {
-      clients.stream().filter(client -> !client.equals(database)).forEach(Database::close);
-    }
-  }
-
-  private boolean dealsOutClients() {
-    return workload.dealsOutClients(team.size());
-  }
-
-  private Scenarios mix(List<Database> clients) {
+  private Scenarios mix(Clients clients, @Nullable SyncBatch batch) {
     String baseName = venue.run() + "-base";
     if (team.isFirst()) {
       // The tag lets later generations fork at the same stamp, however short the retention.
@@ -215,12 +193,7 @@ public final class Bench {
     }
     team.meet("base");
     Branch base = Patience.get(() -> database.branch(baseName));
-    var trunk =
-        new Scenario(
-            clients.stream()
-                .filter(client -> !dealsOutClients() || !client.equals(database))
-                .map(client -> client.branch(main.info()))
-                .toList());
+    Scenario trunk = clients.onMain(main.info());
     var generations = new AtomicInteger();
     Supplier<Scenarios> forks =
         () -> {
@@ -232,6 +205,7 @@ public final class Bench {
           Scenarios made =
               Scenarios.fork(database, clients, team, workload.branches(), trunk, base, prefix);
           prepareImages();
+          rehearsal.finish();
           return made;
         };
     LocalCluster local = venue.local() != null ? venue.local() : venue.disturbed();
@@ -247,17 +221,42 @@ public final class Bench {
       Measurement.Outcome outcome =
           new Measurement(
                   workload, periods, venue, garbage, database, observer, team, servers, metrics,
-                  findings, result, progress)
+                  findings, result, withPasses(passes))
               .run(forks);
       if (passes != null) {
         passes.stop();
       }
-      countEdits(outcome.scenarios());
+      Tasks.together(List.of(() -> countEdits(outcome.scenarios()), () -> write(batch)));
       if (passes != null) {
         findings.attempt("collection", () -> checkCollection(passes, outcome.tally()));
       }
       checkCacheShare(metrics, outcome.scenarios().forks().stream().map(Scenario::branch).toList());
       return outcome.scenarios();
+    }
+  }
+
+  /** So that a run which is stopped after the mix can be judged. */
+  private Progress withPasses(@Nullable Passes passes) {
+    return new Progress() {
+      @Override
+      public void accept(String line) {
+        progress.accept(line);
+      }
+
+      @Override
+      public void phaseEnded(Result sofar) {
+        if (passes != null) {
+          putPasses(passes.finished());
+        }
+        progress.phaseEnded(sofar);
+      }
+    };
+  }
+
+  private void write(@Nullable SyncBatch batch) {
+    if (batch != null) {
+      progress.accept("Writing the changes for the sync");
+      batch.write(new Team(team));
     }
   }
 
@@ -318,6 +317,17 @@ public final class Bench {
       findings.add("no collection pass finished during the measured period");
     }
     result.putPasses(during);
+    putPasses(finished);
+    // Another cluster's retention may be far longer than this run.
+    LocalCluster local = venue.local();
+    if (local != null) {
+      awaitGarbageGone(local);
+    } else {
+      result.put("gc_garbage_left_share", garbage.shareLeft());
+    }
+  }
+
+  private void putPasses(List<Passes.Finished> finished) {
     if (workload.fineTimeline()) {
       result.putEachPass(finished.stream().map(Passes.Finished::pass).toList());
     }
@@ -326,13 +336,6 @@ public final class Bench {
         .max(Comparator.comparingDouble(Pass::getSeconds))
         .ifPresent(result::putLongestPass);
     result.put("gc_collected", finished.stream().mapToLong(one -> one.pass().getCollected()).sum());
-    // Another cluster's retention may be far longer than this run.
-    LocalCluster local = venue.local();
-    if (local != null) {
-      awaitGarbageGone(local);
-    } else {
-      result.put("gc_garbage_left_share", garbage.shareLeft());
-    }
   }
 
   private void awaitGarbageGone(LocalCluster local) {

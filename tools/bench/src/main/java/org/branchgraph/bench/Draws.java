@@ -1,5 +1,8 @@
 package org.branchgraph.bench;
 
+import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
+import org.apache.commons.rng.sampling.distribution.AliasMethodDiscreteSampler;
+import java.util.function.Supplier;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -55,13 +58,10 @@ final class Draws {
     return chance(workload.branches().mainShare()) ? scenarios.main() : fork;
   }
 
-  /** As {@link #scenario}, for a draw that all generators make; null if it is another's to run. */
-  @Nullable Scenario scenarioOf(Team team, int clients) {
-    if (chance(workload.branches().mainShare())) {
-      return chance(1.0 / team.size()) ? scenarios.main() : null;
-    }
-    int fork = forks.next();
-    return team.owns(fork % clients) ? scenarios.all().get(1 + fork) : null;
+  /** Draws scenarios by these weights, of which the first is for {@code main}. */
+  Supplier<Scenario> scenariosBy(double[] weights) {
+    DiscreteSampler sampler = AliasMethodDiscreteSampler.of(random::nextLong, weights);
+    return () -> scenarios.all().get(sampler.sample());
   }
 
   int entity() {

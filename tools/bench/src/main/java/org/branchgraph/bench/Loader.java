@@ -1,5 +1,9 @@
 package org.branchgraph.bench;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
+import java.util.SplittableRandom;
+import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -33,6 +37,7 @@ final class Loader {
   private static final int TOLD_EDITS_MIN = 100_000;
   private static final int BULK_MAX = 4;
   private static final int NODES_PER_COMMIT = 4;
+  private static final int ENTITY_COMMITS_PER_CLIENT = 3;
 
   /** More hubs than this spread their links over the shards well enough. */
   private static final int FEW_HUBS = 16;
@@ -42,6 +47,11 @@ final class Loader {
 
   /** Bounds the memory, at 8 bytes for each. Each round goes through the whole basin once more. */
   private static final long ROUND_ITEMS = 32_000_000;
+
+  /** Each of them keeps all of the pool's items in memory. */
+  private static final int POOL_GENERATORS = 8;
+
+  private static final int TURNS_PER_POOL = 400;
 
   /** Stands where a cross link has its key. */
   private static final int TREE = -1;
@@ -68,6 +78,9 @@ final class Loader {
 
   private final int width;
 
+  /** A commit of entities keeps just one shard busy. */
+  private final int entitiesAtOnce;
+
   /** For a fork, whose leader takes all commits. */
   Loader(Workload.Graph graph, long seed, Branch fork) {
     this(graph, seed, List.of(fork), 1, Team.alone(fork.database()), line -> {});
@@ -88,6 +101,7 @@ final class Loader {
     int bulk = Math.clamp(shards / SHARDS_PER_BULK, 1, BULK_MAX);
     linksPerCommit = bulk * COMMIT_EDITS;
     width = Math.max(branches.size(), WIDTH / bulk);
+    entitiesAtOnce = Math.clamp(ENTITY_COMMITS_PER_CLIENT * branches.size(), width, WIDTH);
   }
 
   /** With several clients, since one would send all commits to one node, which has to plan them. */
@@ -123,17 +137,17 @@ final class Loader {
   void load() {
     int entityBytes = graph.contentBytes() + PROP_BYTES * graph.propsPerEntity();
     int perCommit = Math.clamp(COMMIT_BYTES / entityBytes, 1, COMMIT_EDITS);
-    write(basin.size(), perCommit, width, Loader::listEntity, this::create);
+    write("entities", basin.size(), perCommit, entitiesAtOnce, Loader::listEntity, this::create);
     progress.accept("  This process has written its entities");
     team.meet("entities");
     long links = (long) (basin.size() * graph.linksPerEntity());
     long toHubs = graph.hubs() > FEW_HUBS ? 0 : (long) (links * graph.hubLinkShare());
     Tasks.together(
         List.of(
-            () -> write(links - toHubs, linksPerCommit, width, this::listLinks, this::link),
+            () -> write("links", links - toHubs, linksPerCommit, width, this::listLinks, this::link),
             () ->
                 write(
-                    toHubs,
+                    "hub-links", toHubs,
                     COMMIT_EDITS,
                     Math.ceilDiv(HUB_WIDTH, team.size()),
                     this::listHubLinks,
@@ -142,27 +156,49 @@ final class Loader {
     team.meet("links");
   }
 
-  /** Cuts the order into ranges of up to one commit's items, and deals them out to the team. */
+  /**
+   * Cuts the order into ranges of up to one commit's items. Some generators share a pool of these,
+   * and each takes a few at a time, so that a slow one does less.
+   */
   private void write(
-      long count, int perCommit, int atOnce, Items items, ObjLongConsumer<Transaction> edit) {
+      String name,
+      long count,
+      int perCommit,
+      int atOnce,
+      Items items,
+      ObjLongConsumer<Transaction> edit) {
     // A power of two, since only such ranges of a Z-order curve are rectangles.
     int bits = Long.SIZE - Long.numberOfLeadingZeros(count / perCommit);
-    long shares = team.size() * Math.ceilDiv(count, team.size() * ROUND_ITEMS);
-    for (long share = team.part(); share < shares; share += team.size()) {
-      List<LongList> commits = new ArrayList<>();
-      for (LongList range : gather(items, bits, share, shares)) {
-        int size = Math.ceilDiv(range.size(), range.size() / perCommit + 1);
-        for (int from = 0; from < range.size(); from += size) {
-          commits.add(range.subList(from, Math.min(range.size(), from + size)));
-        }
-      }
+    int groups = Math.ceilDiv(team.size(), POOL_GENERATORS);
+    int group = team.part() % groups;
+    long pools = groups * Math.ceilDiv(count, groups * ROUND_ITEMS);
+    var sent = new AtomicInteger();
+    for (long pool = group; pool < pools; pool += groups) {
+      List<LongList> ranges = new ArrayList<>(gather(items, bits, pool, pools));
       // Neighbours have their shards in common, and would queue there.
-      Collections.shuffle(commits);
-      Tasks.forEach(
-          commits.size(),
+      Collections.shuffle(ranges, new SplittableRandom(pool));
+      List<List<LongList>> turns =
+          Lists.partition(ranges, Math.ceilDiv(ranges.size(), TURNS_PER_POOL));
+      IntSupplier counter = team.counter(name + "/" + pool);
+      Tasks.drain(
+          () -> {
+            int turn = counter.getAsInt();
+            return turn < turns.size() ? commitsOf(turns.get(turn), perCommit) : null;
+          },
           atOnce,
-          i -> commit(branches.get(i % branches.size()), commits.get(i), edit));
+          each -> commit(branches.get(sent.getAndIncrement() % branches.size()), each, edit));
     }
+  }
+
+  private static List<LongList> commitsOf(List<LongList> ranges, int perCommit) {
+    List<LongList> commits = new ArrayList<>();
+    for (LongList range : ranges) {
+      int size = Math.ceilDiv(range.size(), range.size() / perCommit + 1);
+      for (int from = 0; from < range.size(); from += size) {
+        commits.add(range.subList(from, Math.min(range.size(), from + size)));
+      }
+    }
+    return commits;
   }
 
   private void commit(Branch branch, LongList items, ObjLongConsumer<Transaction> edit) {

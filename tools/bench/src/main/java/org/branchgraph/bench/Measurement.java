@@ -70,6 +70,8 @@ final class Measurement {
     this.seeds = new SplittableRandom(workload.seed() * 1_000_003 + team.salt());
   }
 
+  private record Scrape(Map<String, ToDoubleFunction<String>> nodes, long at) {}
+
   /** The period that counts, and the branches that it ran on. */
   record Outcome(Tally tally, Scenarios scenarios) {}
 
@@ -165,6 +167,11 @@ final class Measurement {
     var schedule =
         new Schedule(
             periods, venue.disturbed(), garbage, database, servers, seeds.split(), progress);
+    // A scrape of many nodes takes seconds, which without a warm-up would go uncounted.
+    if (workload.warmupSeconds() == 0 && team.isFirst()) {
+      spending.sample();
+    }
+    Scrape early = scrape();
     progress.accept(
         "Warming up at "
             + switch (load) {
@@ -180,7 +187,7 @@ final class Measurement {
             counted ->
                 Tasks.together(
                     List.of(
-                        () -> watch(traffic, counted, spending),
+                        () -> watch(traffic, counted, spending, early),
                         () -> narrate(traffic, counted),
                         () -> probeMachine(traffic, counted),
                         () -> disturb(schedule, counted))));
@@ -200,6 +207,7 @@ final class Measurement {
     progress.accept("The nodes took " + result.count("server_micros_per_commit") + " µs a commit");
     result.put("fork_all_seconds", scenarios.forkSeconds());
     progress.phaseEnded(result);
+    progress.accept("The figures of the mix are ready");
     check(scenarios, audit);
     return new Outcome(tally, scenarios);
   }
@@ -220,17 +228,16 @@ final class Measurement {
   }
 
   /** Accounts for processor time over exactly the counted period, and kills a node if asked. */
-  private void watch(Traffic traffic, Tally tally, Spending spending) {
+  private void watch(Traffic traffic, Tally tally, Spending spending, Scrape early) {
     Runnable sample = team.isFirst() ? spending::sample : () -> {};
-    // Just outside the period, since a scrape is no part of the work.
-    Tasks.sleepUntil(tally.from() - SCRAPE_LEAD_NANOS);
-    long scrapedAt = System.nanoTime();
-    Map<String, ToDoubleFunction<String>> before = scrape();
+    Scrape before = workload.warmupSeconds() == 0 ? early : scrapeBefore(tally, early);
     Tasks.sleepUntil(tally.from());
     long clientCpu = traffic.cpuNanos();
     Instant from = Instant.now().minusNanos(System.nanoTime() - tally.from());
     result.put("measured_from_unix_millis", from.toEpochMilli());
-    sample.run();
+    if (workload.warmupSeconds() > 0) {
+      sample.run();
+    }
     progress.accept(
         String.format(Locale.ROOT, "Measuring for %.0f s from %s", tally.seconds(), from));
     Double killAt = workload.killNodeAtSecond();
@@ -242,9 +249,23 @@ final class Measurement {
     }
     sampleUntil(tally.to(), traffic, sample);
     tally.add(Sum.CLIENT_CPU_NANOS, traffic.cpuNanos() - clientCpu);
-    double share = tally.seconds() / Tasks.secondsSince(scrapedAt);
+    // No load came before the warm-up.
+    double loaded = Math.min(workload.warmupSeconds(), (tally.from() - before.at) / 1e9);
+    double share = tally.seconds() / (tally.seconds() + loaded);
     scrape()
-        .forEach((node, after) -> addGrowth(tally, before.getOrDefault(node, after), after, share));
+        .nodes
+        .forEach(
+            (node, after) ->
+                addGrowth(tally, before.nodes.getOrDefault(node, after), after, share));
+  }
+
+  /** Just outside the period, since a scrape is no part of the work. A late one is of no use. */
+  private Scrape scrapeBefore(Tally tally, Scrape early) {
+    Tasks.sleepUntil(tally.from() - SCRAPE_LEAD_NANOS);
+    long at = System.nanoTime();
+    var lead = new Scrape(team.isFirst() ? metrics.scrape() : Map.of(), at);
+    boolean inTime = System.nanoTime() - tally.from() < (tally.to() - tally.from()) / 10;
+    return inTime && lead.nodes.size() >= early.nodes.size() ? lead : early;
   }
 
   /** Tells of this process's share of one second in ten, once most of its answers are in. */
@@ -276,8 +297,9 @@ final class Measurement {
         });
   }
 
-  private Map<String, ToDoubleFunction<String>> scrape() {
-    return team.isFirst() ? metrics.scrape() : Map.of();
+  private Scrape scrape() {
+    long at = System.nanoTime();
+    return new Scrape(team.isFirst() ? metrics.scrapePatiently() : Map.of(), at);
   }
 
   private void sampleUntil(long end, Traffic traffic, Runnable sample) {

@@ -29,6 +29,7 @@ import org.branchgraph.client.Database;
 final class NodeMetrics {
   private static final int METRICS_PORT_OFFSET = 2;
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration LONG_TIMEOUT = Duration.ofSeconds(20);
 
   private final Config config;
   private final List<NodeStatus> nodes;
@@ -46,12 +47,21 @@ final class NodeMetrics {
 
   /** The value of each metric, by the name of each node that answers. */
   Map<String, ToDoubleFunction<String>> scrape() {
+    return scrapeWithin(TIMEOUT);
+  }
+
+  /** For figures that no later scrape could make up for. */
+  Map<String, ToDoubleFunction<String>> scrapePatiently() {
+    return scrapeWithin(LONG_TIMEOUT);
+  }
+
+  private Map<String, ToDoubleFunction<String>> scrapeWithin(Duration timeout) {
     Map<String, ToDoubleFunction<String>> all = new ConcurrentHashMap<>();
     Tasks.forEach(
         nodes,
         256,
         node ->
-            scrape(node.getAddress())
+            scrape(node.getAddress(), timeout)
                 .ifPresent(text -> all.put(node.getName(), name -> metric(text, name))));
     return all;
   }
@@ -60,7 +70,7 @@ final class NodeMetrics {
     return Maps.transformValues(scrape(), metrics -> metrics.applyAsDouble(name));
   }
 
-  private Optional<String> scrape(String address) {
+  private Optional<String> scrape(String address, Duration timeout) {
     int colon = address.lastIndexOf(':');
     int port = Integer.parseInt(address.substring(colon + 1)) + METRICS_PORT_OFFSET;
     String scheme = config.ca().isEmpty() ? "http://" : "https://";
@@ -68,7 +78,7 @@ final class NodeMetrics {
         HttpRequest.newBuilder(
                 URI.create(scheme + address.substring(0, colon) + ":" + port + "/metrics"))
             .header("Authorization", "Bearer " + config.token())
-            .timeout(TIMEOUT);
+            .timeout(timeout);
     try {
       HttpResponse<String> response =
           http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();

@@ -1,5 +1,6 @@
 package org.branchgraph.bench;
 
+import java.util.Collections;
 import com.google.common.collect.ImmutableMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,7 +13,7 @@ import org.branchgraph.bench.Tally.Sum;
 
 /** The figures of a run, by the names that docs/reference/benchmark.md explains. */
 public final class Result {
-  private final Map<String, Object> figures = new LinkedHashMap<>();
+  private final Map<String, Object> figures = Collections.synchronizedMap(new LinkedHashMap<>());
   private List<String> problems = List.of();
 
   Result() {}
@@ -27,9 +28,11 @@ public final class Result {
 
   /** Without the verdict, which a run has only at its end. */
   public Map<String, Object> figuresSoFar() {
-    var all = new LinkedHashMap<>(figures);
-    all.put("problems", problems);
-    return all;
+    synchronized (figures) {
+      var all = new LinkedHashMap<>(figures);
+      all.put("problems", problems);
+      return all;
+    }
   }
 
   /** A figure that the run has, to the nearest whole number. */

@@ -14,6 +14,7 @@ final class Scenario {
   record CrossLink(int source, int key) {}
 
   private final List<Branch> handles;
+  private final int pieces;
   private final Collection<CrossLink> removals = new ConcurrentLinkedQueue<>();
   private final Acknowledged acknowledged = new Acknowledged();
   private final AddedLinks addedLinks = new AddedLinks();
@@ -25,7 +26,18 @@ final class Scenario {
 
   /** With a handle for each client that works on the branch. */
   Scenario(List<Branch> handles) {
+    this(handles, 1);
+  }
+
+  /** For a branch whose one client is split among so many generators. */
+  Scenario(List<Branch> handles, int pieces) {
     this.handles = handles;
+    this.pieces = pieces;
+  }
+
+  /** This process's part of a limit that is meant for the branch's client. */
+  int partOf(int limit) {
+    return Math.ceilDiv(limit, pieces);
   }
 
   Branch branch() {

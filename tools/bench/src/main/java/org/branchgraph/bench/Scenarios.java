@@ -16,14 +16,14 @@ import org.branchgraph.client.Database;
  * @param all {@code main}, then the forks
  * @param base a fork of {@code main} from before the mix, which nobody edits
  */
-record Scenarios(List<Scenario> all, Branch base, String prefix, double forkSeconds) {
+record Scenarios(List<Scenario> all, Deal deal, Branch base, String prefix, double forkSeconds) {
   private static final int FORKS_PER_CALL = 3_000;
   static final int WIDTH = 64;
 
   /** Forks from where {@code base} was forked, so that every generation starts alike. */
   static Scenarios fork(
       Database database,
-      List<Database> clients,
+      Clients clients,
       Team team,
       Workload.Branches shape,
       Scenario main,
@@ -40,14 +40,14 @@ record Scenarios(List<Scenario> all, Branch base, String prefix, double forkSeco
     List<Scenario> all = new ArrayList<>(List.of(main));
     for (int i = 0; i < shape.count(); i++) {
       Branch fork = byName.computeIfAbsent(prefix + i, database::branch);
-      all.add(new Scenario(List.of(clients.get(i % clients.size()).branch(fork.info()))));
+      all.add(clients.onFork(i, fork.info()));
     }
-    return new Scenarios(List.copyOf(all), base, prefix, seconds);
+    return new Scenarios(List.copyOf(all), clients.deal(), base, prefix, seconds);
   }
 
-  /** Which of so many processes checks a scenario: the one that has its client, if any one has. */
-  static int checkerOf(int scenario, int parts) {
-    return Math.floorMod(scenario - 1, parts);
+  /** Which process checks a scenario: one that has its client, and for {@code main} the last. */
+  int checkerOf(int scenario, int parts) {
+    return scenario == 0 ? parts - 1 : deal.firstOf(scenario - 1);
   }
 
   Scenario main() {

@@ -1,5 +1,6 @@
 package org.branchgraph.bench;
 
+import java.util.stream.IntStream;
 import java.math.BigInteger;
 import java.util.SplittableRandom;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
@@ -19,7 +20,25 @@ final class Skew {
     this.ranks = RejectionInversionZipfSampler.of(random::nextLong, bound, exponent);
     this.bound = bound;
     this.stride = strideOf(bound);
-    this.offset = new SplittableRandom(seed).nextInt(bound);
+    this.offset = offsetOf(bound, seed);
+  }
+
+  /** By number, its share of the draws. */
+  static double[] shares(int bound, double exponent, long seed) {
+    double[] shares = new double[bound];
+    if (bound > 0) {
+      long stride = strideOf(bound);
+      long offset = offsetOf(bound, seed);
+      double sum = IntStream.rangeClosed(1, bound).mapToDouble(r -> Math.pow(r, -exponent)).sum();
+      for (int rank = 1; rank <= bound; rank++) {
+        shares[(int) ((rank * stride + offset) % bound)] = Math.pow(rank, -exponent) / sum;
+      }
+    }
+    return shares;
+  }
+
+  private static long offsetOf(int bound, long seed) {
+    return new SplittableRandom(seed).nextInt(bound);
   }
 
   int next() {

@@ -124,7 +124,7 @@ final class StoredEdits {
     Map<Integer, Acknowledged> mine = new TreeMap<>();
     try {
       for (int i = 0; i < scenarios.all().size(); i++) {
-        var out = new DataOutputStream(parts.get(Scenarios.checkerOf(i, parts.size())));
+        var out = new DataOutputStream(parts.get(scenarios.checkerOf(i, parts.size())));
         out.writeInt(i);
         scenarios.all().get(i).acknowledged().writeTo(out);
       }

@@ -1,5 +1,7 @@
 package org.branchgraph.bench;
 
+import java.util.function.IntSupplier;
+import java.util.SplittableRandom;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -65,16 +67,17 @@ final class SyncBatch {
       Lists.partition(names, FORKS_PER_CALL).forEach(empty::forkMany);
     }
     team.meet("batch-forked");
-    Workload.Graph graph = workload.graph().smaller(size.entities());
+    Workload.Graph graph = workload.graph().smaller(size.entities(), 0);
     // Neighbours share a lane, so the order jumps about.
-    List<Integer> mine =
-        IntStream.range(0, names.size())
-            .filter(team::owns)
-            .boxed()
-            .collect(Collectors.toCollection(ArrayList::new));
-    Collections.shuffle(mine);
-    Tasks.forEach(
-        mine,
+    List<Integer> order =
+        IntStream.range(0, names.size()).boxed().collect(Collectors.toCollection(ArrayList::new));
+    Collections.shuffle(order, new SplittableRandom(workload.seed()));
+    IntSupplier turns = team.counter("batch");
+    Tasks.drain(
+        () -> {
+          int turn = turns.getAsInt();
+          return turn < order.size() ? List.of(order.get(turn)) : null;
+        },
         BRANCHES_AT_ONCE,
         i -> {
           Branch fork = Patience.get(() -> database.branch(names.get(i)));

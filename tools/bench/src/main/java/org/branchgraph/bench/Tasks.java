@@ -1,5 +1,7 @@
 package org.branchgraph.bench;
 
+import java.util.function.Supplier;
+import java.util.concurrent.Semaphore;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,14 +36,46 @@ public final class Tasks {
             });
       }
     }
-    RuntimeException first = failure.get();
-    if (first != null) {
-      throw first;
-    }
+    rethrow(failure.get());
   }
 
   public static <T> void forEach(List<T> items, int width, Consumer<T> task) {
     forEach(items.size(), width, index -> task.accept(items.get(index)));
+  }
+
+  /**
+   * Runs the task for the items of one batch after another, {@code width} at a time. A batch is
+   * asked for only when there is room for its first item, and null is the end.
+   */
+  static <T> void drain(Supplier<@Nullable List<T>> batches, int width, Consumer<T> task) {
+    var room = new Semaphore(width);
+    var failure = new AtomicReference<@Nullable RuntimeException>();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      room.acquireUninterruptibly();
+      for (List<T> batch; failure.get() == null && (batch = batches.get()) != null; ) {
+        for (int i = 0; i < batch.size() && failure.get() == null; i++) {
+          T item = batch.get(i);
+          threads.execute(
+              () -> {
+                try {
+                  task.accept(item);
+                } catch (RuntimeException e) {
+                  failure.compareAndSet(null, e);
+                } finally {
+                  room.release();
+                }
+              });
+          room.acquireUninterruptibly();
+        }
+      }
+    }
+    rethrow(failure.get());
+  }
+
+  private static void rethrow(@Nullable RuntimeException failure) {
+    if (failure != null) {
+      throw failure;
+    }
   }
 
   /** Runs them all at once, and returns when all have ended. */

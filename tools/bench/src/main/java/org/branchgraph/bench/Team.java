@@ -1,5 +1,8 @@
 package org.branchgraph.bench;
 
+import org.branchgraph.client.Isolation;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +39,14 @@ final class Team implements AutoCloseable {
     this.part = part;
     this.parts = parts;
     this.notes = parts == 1 ? null : Patience.get(() -> forkOrFind(database, run + "-notes"));
+  }
+
+  /** The same processes, for work beside the rest. It meets for purposes of its own. */
+  Team(Team all) {
+    run = all.run;
+    part = all.part;
+    parts = all.parts;
+    notes = all.notes;
   }
 
   static Team alone(Database database) {
@@ -104,6 +115,29 @@ final class Team implements AutoCloseable {
     List<ByteString> received = new ArrayList<>(collect(board, meeting + part + "/"));
     received.set(part, messages.get(part));
     return received;
+  }
+
+  /** Counts from 0, and gives each number to just one of the processes that use this name. */
+  IntSupplier counter(String name) {
+    Branch board = notes;
+    if (board == null) {
+      return new AtomicInteger()::getAndIncrement;
+    }
+    return () -> Patience.get(() -> draw(board, "counter/" + name));
+  }
+
+  /** A number whose commit was lost is drawn again, and one that was not must be used. */
+  private static int draw(Branch board, String id) {
+    while (true) {
+      try (Transaction tx = board.transaction(Isolation.STRONG)) {
+        long drawn = tx.get(id).map(counter -> (Long) counter.props().get("next")).orElse(0L);
+        tx.put(id, "Note", Map.of("next", drawn + 1), ByteString.EMPTY);
+        tx.keep(id);
+        if (Patience.settle(tx).isPresent()) {
+          return (int) drawn;
+        }
+      }
+    }
   }
 
   /** Tells the others not to wait for this process. */

@@ -3,6 +3,8 @@ package org.branchgraph.bench;
 import static java.util.Objects.requireNonNullElse;
 import static org.branchgraph.bench.Tasks.onOwnThread;
 
+import java.util.function.Supplier;
+import java.util.Arrays;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the mix on one generation of scenarios, a period at a time. */
 final class Traffic {
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long LOSS_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long LATE_NANOS_MAX = TimeUnit.SECONDS.toNanos(2);
   private static final int OPERATIONS_PER_DRIVER = 100_000;
@@ -96,6 +98,11 @@ final class Traffic {
     return stopped;
   }
 
+  /** Gives up the current period of an open load. */
+  void stop() {
+    stopped = true;
+  }
+
   /** Waits until the period is given up, or until this reading of {@link System#nanoTime}. */
   void awaitStop(long nanos) {
     for (long now; !stopped && (now = System.nanoTime()) < nanos; ) {
@@ -130,12 +137,8 @@ final class Traffic {
 
   private List<Scenario> ownForks() {
     List<Scenario> forks = scenarios.forks();
-    int clients =
-        workload.dealsOutClients(team.size())
-            ? requireNonNullElse(workload.separateClients(), 1)
-            : forks.size();
     return IntStream.range(0, forks.size())
-        .filter(fork -> team.owns(fork % clients))
+        .filter(fork -> scenarios.deal().firstOf(fork) == team.part())
         .mapToObj(forks::get)
         .toList();
   }
@@ -225,40 +228,34 @@ final class Traffic {
   }
 
   private void addDrivers(List<Runnable> tasks, Open load, Tally tally) {
-    double rate = load.operationsPerSecond / team.size();
+    double[] shares = scenarios.deal().sharesOf(team.part());
+    double rate = load.operationsPerSecond * Arrays.stream(shares).sum();
     int cores = Runtime.getRuntime().availableProcessors();
     int drivers = Math.clamp((long) Math.ceil(rate / OPERATIONS_PER_DRIVER), 1, cores);
-    for (int i = 0; i < drivers; i++) {
+    for (int i = 0; i < drivers && rate > 0; i++) {
       Draws draws = newDraws();
       // On a thread of its own: a driver that is behind never gives way to virtual threads.
       tasks.add(
-          onOwnThread("bench-driver", () -> drive(draws, rate / drivers, load.periods, tally)));
+          onOwnThread("bench-driver", () -> drive(draws, shares, rate / drivers, load.periods, tally)));
     }
     if (load.stopsWhenLost) {
       tasks.add(() -> stopWhenLost(rate, tally));
     }
   }
 
-  private void drive(Draws draws, double rate, List<Period> periods, Tally tally) {
+  private void drive(Draws draws, double[] shares, double rate, List<Period> periods, Tally tally) {
     Calls calls = workload.blocking() ? Calls.blockingOn(this::threadsOf) : Calls.PIPELINED;
     Operations operations = operations(draws, tally, new JavaCaller(workload, calls));
     var ramp = new Ramp(workload, tally);
     long now = System.nanoTime();
-    // A scenario's client is in one generator. So each draws from the whole load, and keeps its
-    // own.
-    boolean dealt = workload.dealsOutClients(team.size());
-    int clients = requireNonNullElse(workload.separateClients(), 1);
-    double drawn = dealt ? rate * team.size() : rate;
+    Supplier<Scenario> drawn = draws.scenariosBy(shares);
     for (long due = now; !stopped; ) {
       double share = ramp.shareAt(due) * Period.loadFactor(periods, due - tally.from());
-      due += (long) (draws.random().nextExponential() * 1e9 / (share * drawn));
+      due += (long) (draws.random().nextExponential() * 1e9 / (share * rate));
       if (due >= tally.to()) {
         return;
       }
-      Scenario scenario = dealt ? draws.scenarioOf(team, clients) : draws.scenario();
-      if (scenario == null) {
-        continue;
-      }
+      Scenario scenario = drawn.get();
       if (due > now && due > (now = System.nanoTime())) {
         // Waking for every arrival would cost more than sending it. The wait counts as latency.
         Tasks.sleepUntil(Math.max(due, now + TICK_NANOS));

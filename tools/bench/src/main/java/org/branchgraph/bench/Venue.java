@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param run starts the names of the run's branches
  * @param part which of the {@code parts} generator processes this is, from 0
  * @param loaded whether {@code main} holds the workload's basin already
+ * @param rehearses whether the generator first warms itself up on a cluster of its own
  * @param python where the scenarios' callers run, unless that is in this process
  */
 public record Venue(
@@ -25,6 +26,7 @@ public record Venue(
     int part,
     int parts,
     boolean loaded,
+    boolean rehearses,
     @Nullable Python python) {
   /** Short enough that a pass finds the garbage during a run. */
   public static final String RETENTION = "10s";
@@ -35,6 +37,6 @@ public record Venue(
   public static Venue of(LocalCluster cluster, @Nullable LocalCluster partner) {
     Config mirror = partner == null ? null : Config.load(partner.clientConfig());
     return new Venue(
-        Config.load(cluster.clientConfig()), cluster, null, mirror, "bench", 0, 1, false, null);
+        Config.load(cluster.clientConfig()), cluster, null, mirror, "bench", 0, 1, false, false, null);
   }
 }

@@ -136,7 +136,7 @@ final class WeakEdits {
   /** If the entity may gain another link, counts that link. */
   private boolean hasRoom(Scenario scenario, int entity) {
     Integer max = workload.weakEdit().addedLinksMax();
-    return max == null || scenario.addedLinks().reserve(entity, max);
+    return max == null || scenario.addedLinks().reserve(entity, scenario.partOf(max));
   }
 
   /** For a link that a full entity cannot take. A small basin may be full throughout. */

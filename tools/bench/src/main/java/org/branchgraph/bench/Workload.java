@@ -41,6 +41,9 @@ public record Workload(
   private static final double GC_EVERY_SECONDS = 15;
   private static final double RATE_ASSUMED = 100_000;
   private static final double FOLLOWED_EDITS_MAX = 10e6;
+  private static final int REHEARSED_ENTITIES = 4_000;
+  private static final int REHEARSED_FORKS = 40;
+  private static final double REHEARSED_RATE = 3_000;
 
   /** Marks a field that a file may leave out. */
   @Retention(RetentionPolicy.RUNTIME)
@@ -83,9 +86,40 @@ public record Workload(
         "strong.hub_link_share must be 0 when graph.hubs is 0");
   }
 
-  /** Whether each separate client, with its branches, lives in just one of so many generators. */
-  boolean dealsOutClients(int parts) {
-    return clients == null && separateClients != null && separateClients >= parts;
+  /** That of an open load, or a guess if the rate is to be searched for. */
+  double operationsPerSecond() {
+    return commitsPerSecond == null ? RATE_ASSUMED : commitsPerSecond / mix.commitShare();
+  }
+
+  /** The same mix, at a size that three nodes on a generator's own machine can serve. */
+  Workload forRehearsal() {
+    int entities = Math.min(graph.entities, Math.max(REHEARSED_ENTITIES, strong.reads));
+    int forks = Math.min(branches.count, REHEARSED_FORKS);
+    return new Workload(
+        seed,
+        graph.smaller(entities, Math.min(graph.hubs, 1)),
+        new Branches(
+            forks, 1, branches.zipf, branches.mainShare, Math.min(branches.churnPerSecond, 1)),
+        entityZipf,
+        mix,
+        weakEdit,
+        weakRead,
+        strong,
+        mix.commitShare() == 0 ? null : Math.min(REHEARSED_RATE, operationsPerSecond()) * mix.commitShare(),
+        null,
+        separateClients == null ? null : Math.min(separateClients, REHEARSED_FORKS),
+        blocking,
+        false,
+        null,
+        null,
+        0,
+        0,
+        seconds,
+        false,
+        null,
+        fineTimeline,
+        false,
+        null);
   }
 
   /** The options that hold a node to the {@code cache_share}. */
@@ -127,10 +161,12 @@ public record Workload(
       within("graph.hub_link_share", hubLinkShare, 0, hubs == 0 ? 0 : 1 - 1 / linksPerEntity);
     }
 
-    /** One of the same shape, without hubs and garbage. */
-    Graph smaller(int size) {
+    /** One of the same shape, without garbage. */
+    Graph smaller(int size, int fewerHubs) {
+      double toHubs = fewerHubs == 0 ? 0 : hubLinkShare;
+      int levels = (int) Math.sqrt(size);
       return new Graph(
-          size, linksPerEntity, propsPerEntity, contentBytes, 0, 0, (int) Math.sqrt(size), 0);
+          size, linksPerEntity, propsPerEntity, contentBytes, fewerHubs, toHubs, levels, 0);
     }
 
     /** How many entities {@code root} reaches. */

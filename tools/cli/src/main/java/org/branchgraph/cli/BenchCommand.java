@@ -92,6 +92,11 @@ final class BenchCommand implements Callable<Integer> {
   private boolean loaded;
 
   @Option(
+      names = "--rehearse",
+      description = "Warm this generator up on three nodes of its own, while the forks are made.")
+  private boolean rehearse;
+
+  @Option(
       names = "--parts",
       description = "How many generator processes share the run. Default: 1.")
   private int parts = 1;
@@ -276,6 +281,7 @@ final class BenchCommand implements Callable<Integer> {
         part,
         parts,
         loaded,
+        rehearse,
         python == null ? null : new Venue.Python(python, clientJson));
   }
 

@@ -96,7 +96,7 @@ final class UnderFaults {
       List<Runnable> loops = transactions.loops();
       demandPerMinute(300, Evidence.STRONG_COMMITS, Evidence.WEAK_COMMITS, Evidence.WEAK_READS);
       demandPerMinute(6, Evidence.PAST_READS, Evidence.FORKS);
-      var studies = new Studies(recorder, database, retention, seeds.split());
+      var studies = new Studies(recorder, database, retention, stage.shared(), seeds.split());
       loops.addAll(studies.loops(STUDIES_AT_ONCE));
       if (!stage.shared()) {
         loops.add(
@@ -125,6 +125,9 @@ final class UnderFaults {
         stage.progress().accept("Skipping revivals, which need a retention of at most 30 s");
       }
       runWithFaults(loops, revivals == null ? kind -> 0 : revivals::pending);
+      if (studies.cutShort() > 0) {
+        stage.progress().accept(studies.cutShort() + " studies ran out of time at a merge");
+      }
       transactions.finishPipelines();
       syncAgain.run();
       transactions.finish();

@@ -1,5 +1,7 @@
 package org.branchgraph.torture.work;
 
+import org.branchgraph.api.MergeRequest;
+import java.util.function.BooleanSupplier;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.List;
@@ -21,8 +23,17 @@ import org.branchgraph.client.UnavailableException;
 import org.branchgraph.pump.Remote;
 import org.branchgraph.torture.study.Site;
 
-/** Real nodes, through the Java client. */
-record ClientSite(Database database, Duration retention) implements Site, Remote {
+/**
+ * Real nodes, through the Java client.
+ *
+ * @param isOverdue whether to wait for no more merges
+ */
+record ClientSite(Database database, Duration retention, BooleanSupplier isOverdue)
+    implements Site, Remote {
+  /** A merge was left to itself, so its outcome is unknown. */
+  @SuppressWarnings("serial")
+  static final class Overdue extends RuntimeException {}
+
   @Override
   public Remote remote() {
     return this;
@@ -30,7 +41,13 @@ record ClientSite(Database database, Duration retention) implements Site, Remote
 
   @Override
   public <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
-    return Patience.get(() -> database.call(method, request));
+    return Patience.get(
+        () -> {
+          if (request instanceof MergeRequest && isOverdue.getAsBoolean()) {
+            throw new Overdue();
+          }
+          return database.call(method, request);
+        });
   }
 
   @Override

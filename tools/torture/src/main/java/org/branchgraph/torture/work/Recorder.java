@@ -24,6 +24,7 @@ public final class Recorder {
   private final String run = "t" + Integer.toHexString(ThreadLocalRandom.current().nextInt());
   private final AtomicLong ids = new AtomicLong();
   private volatile boolean stopped;
+  private volatile long stoppedAt;
   private volatile boolean allowsWithheldStamps;
 
   /** Faults from outside may take both a shard and its branch's witnesses away. */
@@ -49,7 +50,12 @@ public final class Recorder {
   }
 
   public void stop() {
+    stoppedAt = System.nanoTime();
     stopped = true;
+  }
+
+  public boolean hasBeenStoppedFor(Duration time) {
+    return stopped && System.nanoTime() - stoppedAt > time.toNanos();
   }
 
   public boolean isStopped() {

@@ -1,5 +1,6 @@
 package org.branchgraph.torture.work;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -23,14 +24,28 @@ import org.jspecify.annotations.Nullable;
 public final class Studies {
   private static final Duration GAP = Duration.ofMillis(500);
 
+  /** On a shared cluster, each merge of {@code main} brings all that others wrote meanwhile. */
+  private static final Duration OVERTIME = Duration.ofSeconds(15);
+
+  private final AtomicInteger cutShort = new AtomicInteger();
   private final Recorder recorder;
   private final ClientSite site;
   private final SplittableRandom seeds;
 
-  public Studies(Recorder recorder, Database database, Duration retention, SplittableRandom seeds) {
+  public Studies(
+      Recorder recorder,
+      Database database,
+      Duration retention,
+      boolean shared,
+      SplittableRandom seeds) {
     this.recorder = recorder;
-    this.site = new ClientSite(database, retention);
+    this.site = new ClientSite(database, retention, () -> shared && recorder.hasBeenStoppedFor(OVERTIME));
     this.seeds = seeds;
+  }
+
+  /** How many were left at a merge after the run's end. All their earlier steps are judged. */
+  public int cutShort() {
+    return cutShort.get();
   }
 
   public List<Runnable> loops(int count) {
@@ -75,6 +90,8 @@ public final class Studies {
     String name = recorder.name("study" + recorder.nextId());
     try {
       new Study(name, site, backups, recorder.history(), random).run();
+    } catch (ClientSite.Overdue e) {
+      cutShort.incrementAndGet();
     } catch (RuntimeException e) {
       recorder.surprise(name + " failed: " + e);
     }
@@ -123,7 +140,7 @@ public final class Studies {
           Stream.concat(Stream.of("restore", "--config=" + spare.clientConfig()), folders.stream())
               .toList());
       audit.accept(database, stamp);
-      return new ClientSite(database, site.retention());
+      return new ClientSite(database, site.retention(), site.isOverdue());
     }
   }
 }
