@@ -208,6 +208,16 @@ final class Attempts {
     return hasTimeLeft();
   }
 
+  /** Notes a node that is well but lacks the call, and returns whether another is to be asked. */
+  boolean passOver(Node node) {
+    Node lacking = nodes.named(node.address());
+    if (failedNodes.contains(lacking)) {
+      return false;
+    }
+    failedNodes = ImmutableList.<Node>builder().addAll(failedNodes).add(lacking).build();
+    return failedNodes.size() < nodes.count() && hasTimeLeft();
+  }
+
   private boolean hasTimeLeft() {
     return deadline - clock.read() > RESERVE;
   }

@@ -40,7 +40,7 @@ public class BranchgraphException extends RuntimeException {
     return switch (status.getCode()) {
       case UNAUTHENTICATED, PERMISSION_DENIED -> new DeniedException(message);
       case RESOURCE_EXHAUSTED, INVALID_ARGUMENT -> new InvalidArgumentException(message);
-      case UNIMPLEMENTED -> of(ErrorCode.INTERNAL, node + " does not offer this call: " + message);
+      case UNIMPLEMENTED -> new NotOfferedException(node, message);
       default -> {
         Throwable cause = status.getCause();
         yield new NodeLostException(node, cause == null ? message : cause.getMessage());

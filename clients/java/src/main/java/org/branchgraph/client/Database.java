@@ -4,7 +4,6 @@ import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
-import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -14,7 +13,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -79,8 +77,7 @@ public final class Database implements AutoCloseable {
   private final Config config;
   private final Ticker retryClock;
   private final long timeoutNanos;
-  private final List<Loop> loops = new CopyOnWriteArrayList<>();
-  private int connections;
+  private final Loops loops;
   private final List<Nodes> pools;
   private final Map<BranchKey, Route> routes = new ConcurrentHashMap<>();
   private final LinkCache links = new LinkCache();
@@ -98,26 +95,17 @@ public final class Database implements AutoCloseable {
     this.config = config;
     this.retryClock = retryClock;
     this.timeoutNanos = config.timeout().toNanos();
+    this.loops = new Loops(config.nodes().size() * config.streams());
 
     var shutOut = new ShutOutList();
     this.pools =
-        Stream.generate(() -> new Nodes(config, this::nextLoop, this::heardOf, shutOut))
+        Stream.generate(() -> new Nodes(config, loops::next, this::heardOf, shutOut))
             .limit(config.streams())
             .toList();
   }
 
   private void heardOf(String address) {
     pools.forEach(pool -> pool.named(address));
-  }
-
-  /** Each further thread makes all of them wake more often for less work. */
-  private synchronized Loop nextLoop() {
-    int cores = Runtime.getRuntime().availableProcessors();
-    int index = connections++ % Math.min((cores + 1) / 2, config.nodes().size() * config.streams());
-    if (index == loops.size()) {
-      loops.add(new Loop(new DefaultThreadFactory(Nodes.THREADS, true), cores));
-    }
-    return loops.get(index);
   }
 
   /** Connects with the {@code client.json} that {@code $BRANCHGRAPH_CONFIG} names. */
@@ -418,6 +406,11 @@ public final class Database implements AutoCloseable {
         attempts.sentOn(node.session());
         long deadline = method.isIdempotent() ? attempts.unaryDeadline() : attempts.deadline();
         return node.call(method, request, deadline, attempts.patience());
+      } catch (NotOfferedException e) {
+        if (node == null || !attempts.passOver(node)) {
+          throw e;
+        }
+        continue;
       } catch (BranchgraphException e) {
         if (node != null && e instanceof NodeLostException) {
           attempts.avoidIfStalled(node);
@@ -472,7 +465,7 @@ public final class Database implements AutoCloseable {
   @Override
   public void close() {
     pools.forEach(Nodes::close);
-    loops.forEach(Loop::close);
+    loops.close();
   }
 
   /**

@@ -9,7 +9,9 @@ import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
 import io.grpc.netty.shaded.io.netty.util.IntSupplier;
 import java.nio.channels.spi.SelectorProvider;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +26,8 @@ import java.util.concurrent.locks.LockSupport;
  * waits.
  */
 final class Loop {
+  static final long TICK = MICROSECONDS.toNanos(50_000);
+
   private static final int UNHURRIED_FROM_CALLS = 64;
   private static final long ROUND_PER_CALL = MICROSECONDS.toNanos(8);
   private static final long ROUND_MAX = MICROSECONDS.toNanos(1000);
@@ -35,6 +39,8 @@ final class Loop {
   private final IoEventLoop thread;
   private final boolean mayPoll;
   private final List<Runnable> forNextRound = new ArrayList<>();
+  private final Set<Runnable> tickers = new LinkedHashSet<>();
+  private boolean isTickDue;
   private long round;
   private long roundBegan = System.nanoTime();
   private long wokeCallerAt = roundBegan;
@@ -75,6 +81,35 @@ final class Loop {
 
   long round() {
     return round;
+  }
+
+  /**
+   * Runs it at each tick. All share one wake-up, and ticks that were missed are not made up for.
+   */
+  void addTicker(Runnable ticker) {
+    tickers.add(ticker);
+    scheduleTick();
+  }
+
+  void removeTicker(Runnable ticker) {
+    tickers.remove(ticker);
+  }
+
+  private void scheduleTick() {
+    if (!isTickDue && !tickers.isEmpty() && !thread.isShuttingDown()) {
+      isTickDue = true;
+      var unused = thread.schedule(this::tick, TICK, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void tick() {
+    isTickDue = false;
+    try {
+      // One may end its own session, or open another.
+      List.copyOf(tickers).stream().filter(tickers::contains).forEach(Runnable::run);
+    } finally {
+      scheduleTick();
+    }
   }
 
   void inNextRound(Runnable task) {

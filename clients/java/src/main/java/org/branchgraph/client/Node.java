@@ -119,6 +119,9 @@ final class Node {
     openedAt = System.nanoTime();
     Session opened = new Session(this, loop.get());
     session = opened;
+    if (nodes.isClosed()) {
+      opened.close(Nodes.closedError()); // Its loop may go on for other clients.
+    }
     return opened;
   }
 
@@ -393,6 +396,9 @@ final class Node {
   private synchronized ManagedChannel channel() {
     if (channel == null) {
       channel = newChannel();
+      if (nodes.isClosed()) {
+        channel.shutdownNow();
+      }
     }
     return channel;
   }

@@ -49,7 +49,7 @@ final class Session implements Connection.Listener {
   private static final int REQUEST_BYTES_MAX = 95 << 20;
 
   private static final long STAMPS_PER_MILLI = 250L << 14;
-  private static final long TICK = MILLISECONDS.toNanos(50);
+  private static final long TICK = Loop.TICK;
   private static final long PING_WHEN_WAITING = MILLISECONDS.toNanos(200);
   private static final long PING_WHEN_IDLE = SECONDS.toNanos(5);
 
@@ -89,7 +89,7 @@ final class Session implements Connection.Listener {
   private volatile int unansweredTicks;
   private volatile int frozenTicks;
   private volatile int calmTicks = CALM_TICKS;
-  private @Nullable Future<?> ticker;
+  private final Runnable ticker = this::tick;
   private volatile boolean pinged = true; // The greeting is awaited like the answer to a ping.
   private volatile long wroteAt;
   private volatile Heard heard = new Heard(0, 0);
@@ -222,7 +222,7 @@ final class Session implements Connection.Listener {
 
   private void start() {
     if (!isClosed()) {
-      ticker = loop.thread().scheduleWithFixedDelay(this::tick, 50, 50, MILLISECONDS);
+      loop.addTicker(ticker);
     }
   }
 
@@ -544,9 +544,7 @@ final class Session implements Connection.Listener {
     } finally {
       writing.unlock();
     }
-    if (ticker != null) {
-      ticker.cancel(false);
-    }
+    loop.removeTicker(ticker);
     connection.close();
     takeAll(call -> true)
         .forEach(call -> fail(call, Objects.requireNonNullElse(call.refusal, cause)));

@@ -1,6 +1,5 @@
 package org.branchgraph.bench;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Comparator;
@@ -8,7 +7,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.api.Pass;
 import org.branchgraph.api.PrepareState;
@@ -17,6 +15,7 @@ import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
 import org.branchgraph.local.LocalCluster;
 import org.branchgraph.pump.Pump;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a workload: load, fork, mix, collect, sync, and the checks of each. */
 public final class Bench {
@@ -220,8 +219,18 @@ public final class Bench {
                 : null) {
       Measurement.Outcome outcome =
           new Measurement(
-                  workload, periods, venue, garbage, database, observer, team, servers, metrics,
-                  findings, result, withPasses(passes))
+                  workload,
+                  periods,
+                  venue,
+                  garbage,
+                  database,
+                  observer,
+                  team,
+                  servers,
+                  metrics,
+                  findings,
+                  result,
+                  withPasses(passes))
               .run(forks);
       if (passes != null) {
         passes.stop();

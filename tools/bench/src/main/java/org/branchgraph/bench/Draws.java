@@ -1,12 +1,11 @@
 package org.branchgraph.bench;
 
-import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
-import org.apache.commons.rng.sampling.distribution.AliasMethodDiscreteSampler;
-import java.util.function.Supplier;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.SplittableRandom;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import org.apache.commons.rng.sampling.distribution.AliasMethodDiscreteSampler;
+import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 
 /** One thread's random choices, weighted and skewed as a workload says. */
 final class Draws {

@@ -1,8 +1,5 @@
 package org.branchgraph.bench;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntSupplier;
-import java.util.SplittableRandom;
 import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -10,8 +7,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -144,10 +144,12 @@ final class Loader {
     long toHubs = graph.hubs() > FEW_HUBS ? 0 : (long) (links * graph.hubLinkShare());
     Tasks.together(
         List.of(
-            () -> write("links", links - toHubs, linksPerCommit, width, this::listLinks, this::link),
+            () ->
+                write("links", links - toHubs, linksPerCommit, width, this::listLinks, this::link),
             () ->
                 write(
-                    "hub-links", toHubs,
+                    "hub-links",
+                    toHubs,
                     COMMIT_EDITS,
                     Math.ceilDiv(HUB_WIDTH, team.size()),
                     this::listHubLinks,

@@ -1,7 +1,7 @@
 package org.branchgraph.bench;
 
-import java.util.Collections;
 import com.google.common.collect.ImmutableMap;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package org.branchgraph.bench;
 
-import java.util.stream.IntStream;
 import java.math.BigInteger;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
 

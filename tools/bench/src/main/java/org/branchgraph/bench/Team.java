@@ -1,19 +1,19 @@
 package org.branchgraph.bench;
 
-import org.branchgraph.client.Isolation;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntSupplier;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.branchgraph.client.AlreadyExistsException;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.Entity;
+import org.branchgraph.client.Isolation;
 import org.branchgraph.client.Transaction;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,10 @@
 package org.branchgraph.bench;
 
-import static java.util.Objects.requireNonNullElse;
 import static org.branchgraph.bench.Tasks.onOwnThread;
 
-import java.util.function.Supplier;
-import java.util.Arrays;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -17,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.bench.Tally.Kind;
@@ -236,7 +235,8 @@ final class Traffic {
       Draws draws = newDraws();
       // On a thread of its own: a driver that is behind never gives way to virtual threads.
       tasks.add(
-          onOwnThread("bench-driver", () -> drive(draws, shares, rate / drivers, load.periods, tally)));
+          onOwnThread(
+              "bench-driver", () -> drive(draws, shares, rate / drivers, load.periods, tally)));
     }
     if (load.stopsWhenLost) {
       tasks.add(() -> stopWhenLost(rate, tally));

@@ -37,6 +37,15 @@ public record Venue(
   public static Venue of(LocalCluster cluster, @Nullable LocalCluster partner) {
     Config mirror = partner == null ? null : Config.load(partner.clientConfig());
     return new Venue(
-        Config.load(cluster.clientConfig()), cluster, null, mirror, "bench", 0, 1, false, false, null);
+        Config.load(cluster.clientConfig()),
+        cluster,
+        null,
+        mirror,
+        "bench",
+        0,
+        1,
+        false,
+        false,
+        null);
   }
 }

@@ -105,7 +105,9 @@ public record Workload(
         weakEdit,
         weakRead,
         strong,
-        mix.commitShare() == 0 ? null : Math.min(REHEARSED_RATE, operationsPerSecond()) * mix.commitShare(),
+        mix.commitShare() == 0
+            ? null
+            : Math.min(REHEARSED_RATE, operationsPerSecond()) * mix.commitShare(),
         null,
         separateClients == null ? null : Math.min(separateClients, REHEARSED_FORKS),
         blocking,

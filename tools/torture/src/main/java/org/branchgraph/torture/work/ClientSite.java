@@ -1,13 +1,13 @@
 package org.branchgraph.torture.work;
 
-import org.branchgraph.api.MergeRequest;
-import java.util.function.BooleanSupplier;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.branchgraph.api.Edit;
+import org.branchgraph.api.MergeRequest;
 import org.branchgraph.bench.Passes;
 import org.branchgraph.bench.Patience;
 import org.branchgraph.bench.Tasks;

@@ -1,6 +1,5 @@
 package org.branchgraph.torture.work;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -8,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.branchgraph.bench.Mirrors;
@@ -39,7 +39,8 @@ public final class Studies {
       boolean shared,
       SplittableRandom seeds) {
     this.recorder = recorder;
-    this.site = new ClientSite(database, retention, () -> shared && recorder.hasBeenStoppedFor(OVERTIME));
+    this.site =
+        new ClientSite(database, retention, () -> shared && recorder.hasBeenStoppedFor(OVERTIME));
     this.seeds = seeds;
   }
 
