@@ -34,3 +34,20 @@ A force layout needs a library or a simulation, and turns a hub into a hairball.
 in, the entity, links out) show direction, repeat exactly, and take one function. They show one hop
 only; a click moves on. The first version put every link's type above its arrow, where the arrows of
 the lower half ran through it; the screenshot showed that, and no assertion would have.
+
+## Globs, plots and files
+
+A query of a glob runs in the browser, as one `Read` for each branch, six at a time. The node's own query across branches was not used: its result comes in pages behind a cursor, and the console's calls keep nothing between them, which is what lets any node serve any call.
+So the console has no aggregates across branches. A histogram of one column over all branches answers the commonest such question. The plots are 130 lines of SVG, since a library would need a build step or a script from another site.
+
+Modelers reported seven faults, and `WhatIsShownTest` failed for each before its fix, but for the slow node, which `LargeClusterTest` has:
+
+| Fault | Cause | The rule now |
+| --- | --- | --- |
+| One text made a column sort as 0.5, 0.25, 0.125 | Such a column was sorted by its shown text, with digits compared as whole numbers | Each cell has a key in the order of `ORDER BY`. The test compares with the node's own order. So null now comes last, where it came first |
+| A filter missed `"1440477"` | Quotes meant whole words, and the shown quotes were no word's edge | Either reading matches |
+| A filter missed `flow 1.5` | The searched text was the cell's parts with no space between them | A name matches with its old value, its new one or both. The history's fields had not been searched at all |
+| After a rebase, the log had no commits | A log begins at the rebase unless `since` is earlier, and any `since` may have expired | The last page says where the earlier log ends, and the console goes on from there |
+| A slow node was green | Only the banner's sentence had that fact. So it was for a full or damaged disk and a wrong clock | The code that writes the sentence also marks the node |
+| Back lost the sort and page | Only the filter was kept in the browser's history | All three are |
+| A commit's page lacked its author and message; some spaces could not be seen | It was a plain diff | A page of its own. Whatever Unicode calls a separator, control or ignorable is escaped, which also splits joined emoji |

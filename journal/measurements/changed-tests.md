@@ -722,3 +722,10 @@ A model that wrote none of these changes read them all.
 | `CarrierTest` | Its command has a worker for each partner node, where it had four. **Weaker** in the case with crashes, which has three; its assertions are unchanged |
 | The campaign's studies | After a quarantine, a study may end at [one new refusal](../bugs/merge/older-base-hides-a-conflict.md). Any other error still fails the run, and the judge is unchanged |
 | The campaign's bound on weak lag | It must hold while only one node is in trouble. On seed 132 two others had booted while that one was away, over 5 s before a read, so their shard still waited for it, and the read said that it was 17.5 s old. [The guarantees](../../docs/reference/guarantees.md#p4-weak-reads-are-recent-and-survive-partitions) allow that. A boot while another node is stopped now counts as trouble until that is back. The read must still report its age, and the seed's run is unchanged. A second reader agreed that the test was wrong, and had the excuse narrowed to nodes that are really down. **Weaker:** in such a spell, branches with no waiting shard are excused too, and so is the check of a steady snapshot's stamp |
+
+## The console's order
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `TrueValuesTest.numbersSortExactlyWithNanAboveThem` | Null comes first in descending order | As strict. Columns now sort as `ORDER BY` does |
+| `LargeClusterTest` | One of the 999 running nodes is slow | Stricter |

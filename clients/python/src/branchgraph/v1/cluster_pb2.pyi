@@ -105,7 +105,7 @@ class MoveRequest(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., to: _Optional[str] = ..., request_id: _Optional[int] = ..., ticket: _Optional[_Union[_changes_pb2.Ticket, _Mapping]] = ..., **kwargs) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ["address", "bytes", "clock_offset_millis", "commit_latency", "commits_per_second", "disk", "disk_use", "host", "leaders", "name", "newest_version", "overloaded", "peer_address", "read_latency", "reads_per_second", "refusals", "release", "replicas", "state", "zone"]
+    __slots__ = ["address", "bytes", "clock_offset_millis", "commit_latency", "commits_per_second", "disk", "disk_use", "host", "leaders", "name", "newest_version", "overloaded", "peer_address", "read_latency", "reads_per_second", "refusals", "release", "replicas", "state", "trouble", "zone"]
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     ADDRESS_FIELD_NUMBER: _ClassVar[int]
@@ -131,6 +131,7 @@ class NodeStatus(_message.Message):
     RETIRED: NodeStatus.State
     RETIRING: NodeStatus.State
     STATE_FIELD_NUMBER: _ClassVar[int]
+    TROUBLE_FIELD_NUMBER: _ClassVar[int]
     UP: NodeStatus.State
     ZONE_FIELD_NUMBER: _ClassVar[int]
     address: str
@@ -152,8 +153,9 @@ class NodeStatus(_message.Message):
     release: str
     replicas: int
     state: NodeStatus.State
+    trouble: _containers.RepeatedScalarFieldContainer[str]
     zone: str
-    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., peer_address: _Optional[str] = ..., host: _Optional[str] = ..., zone: _Optional[str] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., replicas: _Optional[int] = ..., leaders: _Optional[int] = ..., bytes: _Optional[int] = ..., commits_per_second: _Optional[float] = ..., reads_per_second: _Optional[float] = ..., clock_offset_millis: _Optional[int] = ..., commit_latency: _Optional[_Union[Latency, _Mapping]] = ..., read_latency: _Optional[_Union[Latency, _Mapping]] = ..., disk: _Optional[int] = ..., disk_use: _Optional[_Union[DiskUse, _Mapping]] = ..., refusals: _Optional[int] = ..., overloaded: bool = ..., release: _Optional[str] = ..., newest_version: _Optional[int] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., peer_address: _Optional[str] = ..., host: _Optional[str] = ..., zone: _Optional[str] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., replicas: _Optional[int] = ..., leaders: _Optional[int] = ..., bytes: _Optional[int] = ..., commits_per_second: _Optional[float] = ..., reads_per_second: _Optional[float] = ..., clock_offset_millis: _Optional[int] = ..., commit_latency: _Optional[_Union[Latency, _Mapping]] = ..., read_latency: _Optional[_Union[Latency, _Mapping]] = ..., disk: _Optional[int] = ..., disk_use: _Optional[_Union[DiskUse, _Mapping]] = ..., refusals: _Optional[int] = ..., overloaded: bool = ..., trouble: _Optional[_Iterable[str]] = ..., release: _Optional[str] = ..., newest_version: _Optional[int] = ...) -> None: ...
 
 class QuarantinedBranch(_message.Message):
     __slots__ = ["kept_stamp", "name"]

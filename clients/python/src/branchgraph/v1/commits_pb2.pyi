@@ -41,12 +41,14 @@ class GetCommitRequest(_message.Message):
     def __init__(self, branch: _Optional[str] = ..., stamp: _Optional[int] = ..., takes_snapshots: bool = ...) -> None: ...
 
 class LogPage(_message.Message):
-    __slots__ = ["commits", "rest"]
+    __slots__ = ["commits", "earlier_until", "rest"]
     COMMITS_FIELD_NUMBER: _ClassVar[int]
+    EARLIER_UNTIL_FIELD_NUMBER: _ClassVar[int]
     REST_FIELD_NUMBER: _ClassVar[int]
     commits: _containers.RepeatedCompositeFieldContainer[CommitInfo]
+    earlier_until: int
     rest: LogRequest
-    def __init__(self, commits: _Optional[_Iterable[_Union[CommitInfo, _Mapping]]] = ..., rest: _Optional[_Union[LogRequest, _Mapping]] = ...) -> None: ...
+    def __init__(self, commits: _Optional[_Iterable[_Union[CommitInfo, _Mapping]]] = ..., rest: _Optional[_Union[LogRequest, _Mapping]] = ..., earlier_until: _Optional[int] = ...) -> None: ...
 
 class LogRequest(_message.Message):
     __slots__ = ["author", "branch", "follow", "id", "limit", "since", "until"]

@@ -60,6 +60,7 @@ final class Bridge {
               CompareGrpc.getDiffMethod(),
               CompareGrpc.getHistoryMethod(),
               CommitsGrpc.getLogMethod(),
+              CommitsGrpc.getGetCommitMethod(),
               ActivitiesGrpc.getListActivityMethod(),
               ActivitiesGrpc.getGetUsageMethod(),
               CollectorGrpc.getGetCollectionMethod(),

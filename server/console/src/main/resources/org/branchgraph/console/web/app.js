@@ -3,7 +3,7 @@ import { session } from './lib/api.js';
 import { h, link } from './lib/dom.js';
 import { activity } from './pages/activity.js';
 import { branches } from './pages/branches.js';
-import { diff } from './pages/diff.js';
+import { commit, diff } from './pages/diff.js';
 import { entity } from './pages/entity.js';
 import { jobs } from './pages/jobs.js';
 import { nodes, shards, usage } from './pages/lists.js';
@@ -26,6 +26,9 @@ const PAGES = new Map([
   ['jobs', ['Collection and sync', jobs]],
 ]);
 
+/** Reached only by links. */
+const WITHOUT_TABS = new Map([['commit', ['Commit', commit]]]);
+
 const signOut = document.querySelector('#sign-out');
 let visit = new AbortController();
 
@@ -39,9 +42,9 @@ function show() {
   visit.abort();
   visit = new AbortController();
   const [asked, ...query] = location.hash.slice(1).split('?');
-  const name = PAGES.has(asked) ? asked : 'overview';
+  const name = PAGES.has(asked) || WITHOUT_TABS.has(asked) ? asked : 'overview';
   const params = Object.fromEntries(new URLSearchParams(query.join('?')));
-  const [title, page] = session.isOpen() ? PAGES.get(name) : ['Sign in', signIn];
+  const [title, page] = session.isOpen() ? (PAGES.get(name) ?? WITHOUT_TABS.get(name)) : ['Sign in', signIn];
   const tabs = session.isOpen() ? [...PAGES.keys()].map((each) => tab(each, name)) : [];
 
   document.title = `${title} · Branchgraph`;

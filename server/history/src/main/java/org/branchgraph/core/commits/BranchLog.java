@@ -172,9 +172,13 @@ public final class BranchLog {
         request.getSince() != 0
             && Rebases.namedAfter(catalogView, named, request.getSince()).size() > 1;
     LogPage page = of(named).read(request, until);
-    return beginsEarlier && !page.hasRest()
-        ? page.toBuilder().setRest(request.toBuilder().setUntil(named.getRebasedAt() - 1)).build()
-        : page;
+    if (page.hasRest() || named.getRebasedAt() == 0) {
+      return page;
+    }
+    long earlier = named.getRebasedAt() - 1;
+    return beginsEarlier
+        ? page.toBuilder().setRest(request.toBuilder().setUntil(earlier)).build()
+        : page.toBuilder().setEarlierUntil(earlier).build();
   }
 
   /** A page ends where a rebase gave the name to another branch. */

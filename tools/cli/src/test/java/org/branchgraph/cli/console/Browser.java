@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.branchgraph.local.Poll;
@@ -93,6 +94,17 @@ final class Browser implements AutoCloseable {
     if (!Poll.until(PATIENCE, () -> Stream.of(wanted).allMatch(text()::contains))) {
       assertThat(text()).as("the page, with the errors %s", errors()).contains(wanted);
     }
+  }
+
+  /** Clicks there, and returns the text of the file that the browser saves. */
+  String download(String selector, Path folder) throws IOException {
+    driver.executeCdpCommand(
+        "Browser.setDownloadBehavior", Map.of("behavior", "allow", "downloadPath", "" + folder));
+    click(selector);
+    // The file gets this name once it is whole.
+    Path file = folder.resolve("rows.csv");
+    assertThat(Poll.until(PATIENCE, () -> file.toFile().length() > 0)).isTrue();
+    return Files.readString(file);
   }
 
   String text() {

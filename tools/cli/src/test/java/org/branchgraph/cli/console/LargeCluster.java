@@ -30,6 +30,7 @@ final class LargeCluster implements Backend {
   private static final int FORKS = 3000;
   private static final int PAGE = 1000;
   private static final int DOWN = 737;
+  private static final int SLOW = 900;
 
   volatile boolean answers = true;
   volatile boolean hasLeaders = true;
@@ -68,6 +69,7 @@ final class LargeCluster implements Backend {
           .addNodesBuilder()
           .setName(node(i))
           .setAddress("db" + i + ".test:7400")
+          .addAllTrouble(i == SLOW ? List.of("slow") : List.of())
           .setState(i == DOWN ? NodeStatus.State.DOWN : NodeStatus.State.UP);
     }
     IntStream.rangeClosed(0, SHARDS).forEach(id -> status.addShards(shard(id)));

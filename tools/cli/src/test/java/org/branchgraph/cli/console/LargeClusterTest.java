@@ -40,7 +40,7 @@ class LargeClusterTest {
   }
 
   private static void nodesAndShards(Browser browser) throws IOException {
-    browser.awaitText("Partly unavailable", "1 down", "999 up", "1 leaderless", "5 degraded");
+    browser.awaitText("Partly unavailable", "1 down", "1 slow", "998 up", "1 leaderless", "5 degraded");
     assertThat(browser.count(".dots a")).isEqualTo(1000 + 2001);
     browser.screenshot("large-overview");
 
@@ -49,6 +49,8 @@ class LargeClusterTest {
     assertThat(browser.evaluate("document.querySelector('tbody tr').innerText"))
         .contains("down")
         .doesNotContain("0 B");
+    assertThat(browser.evaluate("document.querySelector('tbody tr:nth-child(2)').innerText"))
+        .contains("node-900", "slow");
     browser.type("input[type=search]", "db912.");
     browser.awaitText("node-912");
     assertThat(browser.count("tbody tr")).isOne();
@@ -112,11 +114,11 @@ class LargeClusterTest {
 
   private void outage(Browser browser) {
     browser.visit("overview");
-    browser.awaitText("999 up");
+    browser.awaitText("998 up");
     cluster.hasLeaders = false;
     browser.awaitText("Unavailable");
     cluster.answers = false;
-    browser.awaitText("has not joined", "999 up");
+    browser.awaitText("has not joined", "998 up");
     assertThat(browser.count(".stale")).isOne();
   }
 

@@ -66,7 +66,7 @@ class TrueValuesTest {
     ask(
         "UNWIND [3.0, 0.0/0, 9007199254740992, 9007199254740993, 0.0/0, 2, null, 5.0] AS x RETURN x");
     browser.click("th button");
-    assertThat(lastColumn()).isEqualTo("NaN NaN 9007199254740993 9007199254740992 5.0 3.0 2 null");
+    assertThat(lastColumn()).isEqualTo("null NaN NaN 9007199254740993 9007199254740992 5.0 3.0 2");
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.api.NodeStatus;
+import org.branchgraph.api.NodeStatusOrBuilder;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
@@ -174,9 +175,11 @@ public final class StatusReport {
     listAwaitedNodes();
     shardProblem("No leader, so no commits", shard -> shard.getLeader().isEmpty());
     nodeProblem(
+        "damaged",
         "The only copy of the data is damaged; restore a backup",
         node -> node.getDiskUse().getBeyondRepair());
     nodeProblem(
+        "disk full",
         "The disk is full; a shard without a majority that has room takes only deletions",
         node -> node.getDiskUse().getFull());
     addProblem(
@@ -188,7 +191,7 @@ public final class StatusReport {
             .flatMap(report -> report.getRivalsList().stream())
             .distinct()
             .toList());
-    nodeProblem("Not answering", node -> node.getState() == NodeStatus.State.DOWN);
+    addProblem("Not answering", namesOf(node -> node.getState() == NodeStatus.State.DOWN));
     addProblem(
         "Its folder may be old, as after a boot, and is not yet shown to be current",
         reports().entrySet().stream()
@@ -202,6 +205,7 @@ public final class StatusReport {
         "A replica was damaged, and is fetching its state again",
         onNodes(NodeReport::getUnderRepairList, PlacedGroups::name));
     nodeProblem(
+        "disk nearly full",
         "The disk will soon be full",
         node -> node.getDiskUse().getLow() && !node.getDiskUse().getFull());
     shardProblem(
@@ -217,6 +221,7 @@ public final class StatusReport {
             .map(replica -> PlacedGroups.name(replica.getGroup()))
             .toList());
     nodeProblem(
+        "slow",
         "Its messages are late or lost, its disk is slow, or its processor time is stolen, so others lead for it",
         node ->
             node.getState() == NodeStatus.State.UP
@@ -226,6 +231,7 @@ public final class StatusReport {
     addProblem("A move or split is overdue", overdueChanges());
     addProblem("A retirement is overdue", overdueRetirements());
     nodeProblem(
+        "clock off",
         "The machine's clock was more than a second off at start-up; the cluster's is used instead",
         node -> Math.abs(node.getClockOffsetMillis()) > CLOCK_WARNING_MILLIS);
   }
@@ -340,9 +346,13 @@ public final class StatusReport {
     addProblem(problem, shards.map(shard -> PlacedGroups.name(shard.getId())).toList());
   }
 
-  private void nodeProblem(String problem, Predicate<NodeStatus> has) {
-    addProblem(
-        problem, status.getNodesList().stream().filter(has).map(NodeStatus::getName).toList());
+  private void nodeProblem(String label, String problem, Predicate<NodeStatusOrBuilder> has) {
+    addProblem(problem, namesOf(has));
+    status.getNodesBuilderList().stream().filter(has).forEach(node -> node.addTrouble(label));
+  }
+
+  private List<String> namesOf(Predicate<NodeStatusOrBuilder> has) {
+    return status.getNodesList().stream().filter(has).map(NodeStatus::getName).toList();
   }
 
   private void addProblem(String problem, List<String> names) {

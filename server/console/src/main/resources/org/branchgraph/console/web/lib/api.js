@@ -34,15 +34,15 @@ export async function call(name, request = {}) {
   if (reply.code === 'DENIED' && token === sessionStorage.getItem('token')) {
     session.close(reply.message);
   }
-  throw new Error(reply.message);
+  throw Object.assign(new Error(reply.message), { code: reply.code });
 }
 
 /** All pages of a call that lists branches. */
-export async function listBranches(name, signal) {
+export async function listBranches(name, signal, request = {}) {
   const all = [];
   let cursor = '';
   do {
-    const page = await call(name, { cursor });
+    const page = await call(name, { ...request, cursor });
     all.push(...page.branches);
     cursor = page.cursor;
   } while (cursor && !signal.aborted);

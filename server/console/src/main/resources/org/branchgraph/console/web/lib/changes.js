@@ -1,6 +1,6 @@
 // Describes a change to an entity or a link: an object with `before`, `after` or both.
 import { h } from './dom.js';
-import { counted, value } from './format.js';
+import { counted, value, visible } from './format.js';
 import { badge } from './widgets.js';
 
 const TONES = { added: 'good', removed: 'bad', changed: 'busy' };
@@ -25,7 +25,7 @@ function fields(state) {
   const all = new Map(
     state?.props.map((prop) => [prop.name, [identity(prop.value), value(prop.value)]]),
   );
-  if (state && !('source' in state)) all.set(TYPE, [state.type, state.type]);
+  if (state && !('source' in state)) all.set(TYPE, [state.type, visible(state.type)]);
   if (state?.contentSize) {
     const { contentHash: hash, contentSize: size } = state;
     all.set(CONTENT, [hash, `${counted(size, 'byte')}, hash ${hash.slice(0, 8)}`]);
@@ -34,20 +34,32 @@ function fields(state) {
   return all;
 }
 
-export function changedFields(change) {
+/** Each field that differs, with how it reads on the sides that have it. */
+function differences(change) {
   const [before, after] = [fields(change.before), fields(change.after)];
-  const names = [...new Set([TYPE, ...before.keys(), ...after.keys()])];
-  return h(
-    'div.changes',
-    names
-      .filter((name) => before.get(name)?.[0] !== after.get(name)?.[0])
-      .map((name) =>
-        h(
-          'span',
-          typeof name === 'symbol' ? h('i', name.description) : h('span', name),
-          before.has(name) && h('del', before.get(name)[1]),
-          after.has(name) && h('ins', after.get(name)[1]),
-        ),
-      ),
-  );
+  return [...new Set([TYPE, ...before.keys(), ...after.keys()])]
+    .filter((name) => before.get(name)?.[0] !== after.get(name)?.[0])
+    .map((name) => ({
+      isProp: typeof name === 'string',
+      name: visible(name.description ?? name),
+      old: before.get(name)?.[1],
+      now: after.get(name)?.[1],
+    }));
+}
+
+const shown = (change) =>
+  h('div.changes', differences(change).map(({ isProp, name, old, now }) =>
+    h('span', h(isProp ? 'span' : 'i', name), old !== undefined && h('del', old), now !== undefined && h('ins', now))));
+
+const words = (...parts) => parts.filter((part) => part !== undefined).join(' ');
+
+/** A filter finds a field's name with its old value, with its new one, or with both. */
+export function fieldsColumn(changeOf) {
+  const all = (row) => differences(changeOf(row)).map(({ name, old, now }) => words(name, old, now)).join(' ');
+  return {
+    title: 'Fields',
+    key: all,
+    text: (row) => [all(row), ...differences(changeOf(row)).map(({ name, now }) => words(name, now))],
+    show: (row) => shown(changeOf(row)),
+  };
 }

@@ -47,7 +47,18 @@ export const stampTime = (stamp) =>
 const TURNING = /[\u0590-\u08ff\u200f\u202a-\u202e\u2066-\u2068\ufb1d-\ufdff\ufe70-\ufefc\u{10800}-\u{10fff}\u{1e800}-\u{1efff}]/u;
 
 /** Keeps a text's direction from reordering its neighbours. */
-export const isolated = (text) => (TURNING.test(text) ? `\u2068${text}\u2069` : text);
+const isolated = (text) => (TURNING.test(text) ? `\u2068${text}\u2069` : text);
+
+/** All that takes no room or looks like a plain space, but is none. */
+const UNSEEN = /(?! )[\p{Z}\p{Cc}\p{Cf}\p{Default_Ignorable_Code_Point}]/gu;
+
+function escaped(character) {
+  const hex = character.codePointAt(0).toString(16).padStart(4, '0');
+  return hex.length > 4 ? `\\u{${hex}}` : `\\u${hex}`;
+}
+
+/** A user's text, such that two which differ look different. */
+export const visible = (text) => isolated(text.replace(UNSEEN, escaped));
 
 const BYTES_SHOWN = 16;
 
@@ -63,7 +74,7 @@ function binary(raw) {
 
 export function value({ flag, integer, real, text, data, list }) {
   if (list) return `[${list.values.map(value).join(', ')}]`;
-  if (text !== undefined) return isolated(JSON.stringify(text));
+  if (text !== undefined) return visible(JSON.stringify(text));
   if (data !== undefined) return binary(atob(data));
   if (Object.is(real, -0)) return '-0.0';
   if (Number.isInteger(real) && Math.abs(real) < 1e21) return real.toFixed(1);

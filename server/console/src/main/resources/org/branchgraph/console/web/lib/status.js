@@ -18,6 +18,7 @@ export const shardName = (shard) => (shard.id === 0 ? 'catalog' : `shard ${shard
 
 export function judgeNode(node) {
   if (node.overloaded) return { label: 'overloaded', tone: 'warn' };
+  if (node.state === 'UP' && node.trouble?.length) return { label: node.trouble.join(', '), tone: 'warn' };
   return { label: node.state.toLowerCase(), tone: NODE_TONES[node.state] };
 }
 

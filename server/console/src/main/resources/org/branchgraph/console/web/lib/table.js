@@ -1,7 +1,7 @@
 // A table that filters, sorts and pages, so that it draws few rows however many it holds.
 import { h, patch } from './dom.js';
 import { COLLATOR, count } from './format.js';
-import { empty, matcher, searchBox } from './widgets.js';
+import { empty, matcher, remember, remembered, searchBox } from './widgets.js';
 
 const PAGE_ROWS = 50;
 
@@ -21,14 +21,18 @@ function compareNumbers(...keys) {
   return rank(a) - rank(b) || (a > b) - (a < b);
 }
 
-/** A column sorts by its `key`. The filter searches its `text` if it has that, and else its key. */
+/**
+ * A column sorts by its `key`, with its own `compare` if it has one. The filter searches its `text`,
+ * which may be several, if it has that, and else its key.
+ */
 export class Table {
   #columns;
+  #key;
   #none;
   #rows = [];
   #partial = false;
-  #page = 0;
-  #order = null;
+  #page;
+  #order;
   #search;
   #grid = h('div.scroll');
   #pager = h('div.pager');
@@ -37,7 +41,10 @@ export class Table {
   constructor(columns, none, filter = '') {
     this.#columns = columns;
     this.#none = none;
-    this.#search = searchBox('Filter', columns.map((column) => column.title).join(), filter, () => this.#turnTo(0));
+    const titles = columns.map((column) => column.title).join();
+    this.#key = `view of ${titles}`;
+    ({ page: this.#page = 0, order: this.#order = null } = remembered(this.#key) ?? {});
+    this.#search = searchBox('Filter', titles, filter, () => this.#choose(0));
     this.#tools = h('div.tools', this.#search, this.#pager);
     this.element = h('div', this.#tools, this.#grid);
   }
@@ -50,6 +57,11 @@ export class Table {
     return this.element;
   }
 
+  #choose(page) {
+    this.#turnTo(page);
+    remember(this.#key, { page: this.#page, order: this.#order });
+  }
+
   #turnTo(page) {
     const rows = this.#selected();
     const last = Math.max(0, Math.ceil(rows.length / PAGE_ROWS) - 1);
@@ -57,7 +69,7 @@ export class Table {
     const first = this.#page * PAGE_ROWS;
     const shown = rows.slice(first, first + PAGE_ROWS);
     const turn = (label, to) =>
-      h('button', { onclick: () => this.#turnTo(to) }, (to < 0 || to > last) && { disabled: '' }, label);
+      h('button', { onclick: () => this.#choose(to) }, (to < 0 || to > last) && { disabled: '' }, label);
 
     this.#tools.hidden = this.#rows.length <= 10 && !this.#search.value;
     patch(
@@ -81,10 +93,11 @@ export class Table {
     const matches = matcher(this.#search.value);
     const hasTexts = this.#columns.some((column) => !column.numeric);
     const texts = this.#columns.filter((column) => column.text || !column.numeric || !hasTexts);
-    const rows = this.#rows.filter((row) => texts.some(({ key, text = key }) => matches(text(row))));
+    const found = (row) => texts.some(({ key, text = key }) => [text(row)].flat().some(matches));
+    const rows = this.#rows.filter((row) => !this.#search.value || found(row));
     if (!this.#order) return rows;
-    const { column: { key, numeric }, sign } = this.#order;
-    const compare = numeric ? compareNumbers : COLLATOR.compare;
+    const { index, sign } = this.#order;
+    const { key, numeric, compare = numeric ? compareNumbers : COLLATOR.compare } = this.#columns[index];
     return rows.sort((a, b) => sign * compare(key(a), key(b)));
   }
 
@@ -92,16 +105,16 @@ export class Table {
     const cell = (column, row) => h(column.numeric ? 'td.number' : 'td', column.show(row));
     return h(
       'table',
-      h('thead', h('tr', this.#columns.map((column) => this.#heading(column)))),
+      h('thead', h('tr', this.#columns.map((column, index) => this.#heading(column, index)))),
       h('tbody', rows.map((row) => h('tr', this.#columns.map((column) => cell(column, row))))),
     );
   }
 
-  #heading(column) {
-    const sign = this.#order?.column === column ? this.#order.sign : 0;
+  #heading(column, index) {
+    const sign = this.#order?.index === index ? this.#order.sign : 0;
     const onclick = () => {
-      this.#order = { column, sign: -sign || (column.numeric ? -1 : 1) };
-      this.#turnTo(0);
+      this.#order = { index, sign: -sign || (column.numeric ? -1 : 1) };
+      this.#choose(0);
     };
     return h(
       column.numeric ? 'th.number' : 'th',

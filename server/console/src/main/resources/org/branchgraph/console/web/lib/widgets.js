@@ -71,19 +71,27 @@ export function paramsForm(page, params, action, fields) {
   return h('form.card.params', { onsubmit }, inputs, h('button.primary', action));
 }
 
-/** Its text is kept in the browser's history under the key, so that going back restores it. */
+/** Keeps a choice in the browser's history, so that going back restores it. */
+export const remember = (key, choice) => history.replaceState({ ...history.state, [key]: choice }, '');
+
+export const remembered = (key) => history.state?.[key];
+
 export function searchBox(label, key, initial, changed) {
   function oninput({ target }) {
     changed();
-    history.replaceState({ ...history.state, [key]: target.value }, '');
+    remember(key, target.value);
   }
-  const value = history.state?.[key] ?? initial;
+  const value = remembered(key) ?? initial;
   return h('input', { type: 'search', placeholder: label, 'aria-label': label, value, oninput });
 }
 
-/** Tests texts for what was typed. In quotes it must be whole words: "node-1" is not node-10. */
+/** Tests texts for what was typed. In quotes it may also be whole words: "node-1" is not node-10. */
 export function matcher(typed) {
   const wanted = typed.trim().toLowerCase();
   const words = /^"(.+)"$/.exec(wanted)?.[1];
-  return (text) => ` ${text} `.toLowerCase().includes(words ? ` ${words} ` : wanted);
+  const forms = words ? [wanted, ` ${words} `] : [wanted];
+  return (text) => {
+    const shown = ` ${text} `.replace(/[\u2068\u2069]/g, '').toLowerCase();
+    return forms.some((form) => shown.includes(form));
+  };
 }

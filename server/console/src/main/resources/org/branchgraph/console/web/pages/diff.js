@@ -1,10 +1,10 @@
 // What differs between two snapshots, fetched a part at a time.
 import { call, snapshotOf } from '../lib/api.js';
-import { changedFields, kindBadge, kindOf } from '../lib/changes.js';
+import { fieldsColumn, kindBadge, kindOf } from '../lib/changes.js';
 import { fill, h, link } from '../lib/dom.js';
-import { counted, stampTime } from '../lib/format.js';
+import { counted, orNone, stampTime, time, visible } from '../lib/format.js';
 import { Table, textColumn } from '../lib/table.js';
-import { card, empty, failure, later, paramsForm } from '../lib/widgets.js';
+import { card, empty, facts, failure, later, paramsForm } from '../lib/widgets.js';
 
 const CHANGES_AT_ONCE = 1000;
 const WHEN = 'a stamp, tag or time; empty for now';
@@ -20,12 +20,33 @@ export function diff(params, signal) {
   return [form, params.to ? later(() => compare(params, signal)) : empty(hint)];
 }
 
+/** Who made a commit and why, and what it changed. */
+export const commit = ({ branch = 'main', stamp }, signal) =>
+  later(async () => {
+    const made = await call('GetCommit', { branch, stamp, takesSnapshots: true });
+    const at = async (when) => (await snapshotOf(branch, when)).snapshot;
+    const [base, target] = made.before ? [made.before, made.after] : [await at(made.stampBefore), await at(stamp)];
+    const about = [
+      ['When', time(made.unixMicros / 1000)],
+      ['By', orNone(made.author)],
+      ['Message', orNone(made.message)],
+      made.mergedFrom && ['Merged from', made.mergedFrom],
+      made.mergedAuthors?.length && ['With work by', made.mergedAuthors.join(', ')],
+    ];
+    const place = { branch, at: made.before ? '' : stamp };
+    return [card(`Commit ${stamp}`, branch, facts(about.filter(Boolean))), await changes(base, target, place, signal)];
+  });
+
 async function compare({ from, fromAt, to, toAt }, signal) {
   const target = await snapshotOf(to, toAt);
   const base = from || fromAt ? (await snapshotOf(from ?? to, fromAt)).snapshot : target.ancestors[0];
   if (!base) throw new Error(`'${to}' is no fork. Name a branch or a time to compare it with.`);
+  return changes(base, target.snapshot, { branch: to, at: toAt }, signal);
+}
 
-  const entityLink = (id) => link(id, 'entity', { branch: to, id, at: toAt });
+/** Entities lead to their pages at `place`. */
+async function changes(base, target, place, signal) {
+  const entityLink = (id) => link(visible(id), 'entity', { ...place, id });
   const tables = { entities: entityTable(entityLink), links: linkTable(entityLink) };
   const found = { entities: [], links: [] };
   const size = () => found.entities.length + found.links.length;
@@ -36,7 +57,7 @@ async function compare({ from, fromAt, to, toAt }, signal) {
   async function extend() {
     const enough = size() + CHANGES_AT_ONCE;
     while (range && size() < enough && !signal.aborted) {
-      const page = await call('Diff', { from: base, to: target.snapshot, range, limit: CHANGES_AT_ONCE });
+      const page = await call('Diff', { from: base, to: target, range, limit: CHANGES_AT_ONCE });
       found.entities.push(...page.entities);
       found.links.push(...page.links);
       range = page.rest;
@@ -48,7 +69,7 @@ async function compare({ from, fromAt, to, toAt }, signal) {
       summary,
       h('h1', range ? `${tally} so far` : tally),
       range && h('button', { onclick }, 'Load more'),
-      h('span.muted.push', `From ${stampTime(base.stamp)} to ${stampTime(target.snapshot.stamp)}`),
+      h('span.muted.push', `From ${stampTime(base.stamp)} to ${stampTime(target.stamp)}`),
     );
   }
 
@@ -67,7 +88,7 @@ async function compare({ from, fromAt, to, toAt }, signal) {
 }
 
 const KIND = textColumn('Change', kindOf, kindBadge);
-const FIELDS = textColumn('Fields', (change) => changedFields(change).textContent, changedFields);
+const FIELDS = fieldsColumn((change) => change);
 
 function entityTable(entityLink) {
   const id = textColumn('Entity', (change) => change.id, (change) => entityLink(change.id));
@@ -79,9 +100,9 @@ function linkTable(entityLink) {
   const end = (title, name) => textColumn(title, part(name), (change) => entityLink(part(name)(change)));
   const columns = [
     end('Source', 'source'),
-    textColumn('Type', part('type')),
+    textColumn('Type', (change) => visible(part('type')(change))),
     end('Target', 'target'),
-    textColumn('Key', part('key')),
+    textColumn('Key', (change) => visible(part('key')(change))),
   ];
   return new Table([KIND, ...columns, FIELDS], 'None.');
 }

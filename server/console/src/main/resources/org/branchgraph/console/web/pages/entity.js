@@ -1,8 +1,8 @@
 // One entity: its props, its neighbourhood and its history, all as of one snapshot.
 import { call, read, readableAt } from '../lib/api.js';
-import { changedFields, kindBadge, kindOf } from '../lib/changes.js';
+import { fieldsColumn, kindBadge, kindOf } from '../lib/changes.js';
 import { h, href, link } from '../lib/dom.js';
-import { count, isolated, orNone, stampTime, time, value } from '../lib/format.js';
+import { count, orNone, stampTime, time, value, visible } from '../lib/format.js';
 import { drawNeighbourhood } from '../lib/neighbourhood.js';
 import { Table, textColumn } from '../lib/table.js';
 import { badge, card, empty, facts, later, paramsForm } from '../lib/widgets.js';
@@ -26,11 +26,11 @@ export function entity({ branch = 'main', id, at }) {
 }
 
 const idColumn = (title, key, { hrefOf }) =>
-  textColumn(title, key, (row) => h('a', { href: hrefOf(key(row)) }, key(row)));
+  textColumn(title, key, (row) => h('a', { href: hrefOf(key(row)) }, visible(key(row))));
 
 const propsColumn = textColumn(
   'Props',
-  (row) => row.props.map((prop) => `${isolated(prop.name)} ${value(prop.value)}`).join(', '),
+  (row) => row.props.map((prop) => `${visible(prop.name)} ${value(prop.value)}`).join(', '),
   (row) => h('div.excerpt.muted', propsColumn.key(row)),
 );
 
@@ -66,7 +66,7 @@ async function details(place, id) {
     return [card(id, null, empty(`There is no such entity in ${place.name}.`)), history(place, id)];
   }
   const [incoming, outgoing] = await Promise.all([true, false].map((way) => linksOf(place, id, way)));
-  const props = found.props.map((prop) => [prop.name, h('code', value(prop.value))]);
+  const props = found.props.map((prop) => [visible(prop.name), h('code', value(prop.value))]);
   const { stamp } = place.snapshot;
   return [
     h(
@@ -108,7 +108,7 @@ function history({ name, snapshot }, id) {
     textColumn('By', (row) => orNone(row.author)),
     textColumn('Change', (row) => kindOf(row.change), (row) =>
       [kindBadge(row.change), row.folded && [' ', badge('may fold earlier commits')]]),
-    textColumn('Fields', () => '', (row) => changedFields(row.change)),
+    fieldsColumn((row) => row.change),
   ];
   return later(async () => {
     const before = String(BigInt(snapshot.stamp) + 1n);

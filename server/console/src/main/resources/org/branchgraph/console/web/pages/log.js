@@ -17,8 +17,7 @@ export function log(params, signal) {
 }
 
 async function commits({ branch = 'main', author, id }, signal) {
-  const changes = ({ stamp, stampBefore }) =>
-    link(stamp, 'diff', { from: branch, fromAt: stampBefore, to: branch, toAt: stamp });
+  const changes = ({ stamp }) => link(stamp, 'commit', { branch, stamp });
   const columns = [
     textColumn('Commit', (commit) => commit.stamp, changes),
     textColumn('When', (commit) => time(commit.unixMicros / 1000)),
@@ -28,14 +27,24 @@ async function commits({ branch = 'main', author, id }, signal) {
   const table = new Table(columns, 'There is none within retention.');
   const tools = h('div.tools');
   const found = [];
-  let rest = { branch, author, id, limit: COMMITS_AT_ONCE };
+  const first = { branch, author, id, limit: COMMITS_AT_ONCE };
+  let rest = first;
+  let beforeRebase = false;
+
+  /** The commits from before a rebase go all at once, when retention has passed them. */
+  function unlessForgotten(error) {
+    if (beforeRebase && error.code === 'EXPIRED') return { commits: [] };
+    throw error;
+  }
 
   async function extend() {
     const enough = found.length + COMMITS_AT_ONCE;
     while (rest && found.length < enough && !signal.aborted) {
-      const page = await call('Log', rest);
+      const page = await call('Log', rest).catch(unlessForgotten);
       found.push(...page.commits);
-      rest = page.rest;
+      const earlier = Number(page.earlierUntil) > 0 && { ...first, until: page.earlierUntil };
+      beforeRebase ||= Boolean(earlier);
+      rest = page.rest ?? earlier;
     }
     table.show(found, Boolean(rest));
     fill(tools, rest && h('button', { onclick }, 'Load more'));

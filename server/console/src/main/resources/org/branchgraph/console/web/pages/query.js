@@ -1,17 +1,24 @@
-// A query that only reads, with its rows as a table and its entities and links as a drawing.
-import { call, read, readableAt } from '../lib/api.js';
+// A query that only reads, on one branch or many, with its rows as a table, a plot and a drawing.
+import { call, listBranches, read, readableAt } from '../lib/api.js';
+import { compareKeys, isNull, numberOf, rowsOf, textCell } from '../lib/cells.js';
+import { saveCsv } from '../lib/csv.js';
 import { h, href } from '../lib/dom.js';
-import { count, counted, isolated, stampTime, value } from '../lib/format.js';
+import { COLLATOR, count, counted, stampTime } from '../lib/format.js';
+import { hasLabels } from '../lib/labels.js';
 import { drawNetwork } from '../lib/network.js';
-import { Table, textColumn } from '../lib/table.js';
+import { plot } from '../lib/plot.js';
+import { Table } from '../lib/table.js';
 import { card, empty, later, paramsForm } from '../lib/widgets.js';
 
 const DRAWN_MAX = 100;
 const TIMEOUT_MILLIS = 14_000;
+const BRANCHES_AT_ONCE = 6;
+const VALUES_MAX = 1_000_000;
 
-export function query({ branch = 'main', at, text }) {
-  const form = paramsForm('query', { branch, at }, 'Run', [
-    ['branch', 'Branch'],
+export function query({ branch = 'main', where, at, text }, signal) {
+  const form = paramsForm('query', { branch, where, at }, 'Run', [
+    ['branch', 'Branch', 'a name, or a glob such as night-*'],
+    ['where', 'With the labels', 'any, or as in state=done'],
     ['at', 'At', 'a stamp, tag or time; empty for now'],
   ]);
   function onkeydown({ key, ctrlKey, metaKey }) {
@@ -21,71 +28,71 @@ export function query({ branch = 'main', at, text }) {
   const editor = h('textarea', { name: 'text', rows: 4, placeholder, spellcheck: false, onkeydown }, text);
   form.prepend(h('label.whole', 'Cypher', editor));
   const hint = 'Ctrl+Enter runs the query. Here it may only read.';
-  return [form, text ? later(() => run(branch, at, text)) : empty(hint)];
+  const run = async () => show(await (/[*?]/.test(branch) || where ? askMany(branch, where, at, text, signal) : ask(branch, at, text)), at);
+  return [form, text ? later(run) : empty(hint)];
 }
 
-async function run(branch, at, text) {
-  const { name, snapshot } = await readableAt(branch, at);
-  const request = { query: { text }, timeoutMillis: TIMEOUT_MILLIS };
-  const page = (await read(snapshot, request)).query;
+async function ask(branch, at, text) {
+  return askAt(await readableAt(branch, at), text);
+}
+
+async function askAt({ name, snapshot }, text) {
+  const page = (await read(snapshot, { query: { text }, timeoutMillis: TIMEOUT_MILLIS })).query;
   if (page.problem) throw new Error(page.problem.message);
-
-  const hrefOf = (id) => href('entity', { branch, id, at });
-  const rows = rowsOf(page);
-  const partial = page.cursor !== '0';
-  const table = new Table(page.columns.map((title, i) => column(title, i, rows, hrefOf)), 'No rows.');
-  const title = `${partial ? 'The first ' : ''}${counted(rows.length, 'row')}`;
-  return [drawing(page.values, hrefOf), card(title, `As of ${stampTime(snapshot.stamp)}`, table.show(rows, partial))];
+  const { columns, values, cursor } = page;
+  return { name, columns, values, rows: rowsOf(page), partial: cursor !== '0', about: `As of ${stampTime(snapshot.stamp)}` };
 }
 
-/** Each cell has its first datum, and the text of its whole value. */
-function rowsOf({ columns, values }) {
-  const rest = values.toReversed();
-  const rows = [];
-  while (rest.length) rows.push(columns.map(() => ({ datum: rest.at(-1), text: takeValue(rest) })));
-  return rows;
-}
+/** One branch that fails, as by being deleted meanwhile, fails the whole. */
+async function askMany(glob, where, at, text, signal) {
+  const listed = await listBranches('ListBranches', signal, where ? { withLabels: true } : {});
+  const byName = new Map(listed.map((branch) => [branch.name, branch]));
+  const { snapshots } = await call('Snapshots', { branches: [glob] });
+  const isWanted = hasLabels(where ?? '');
+  const chosen = snapshots.filter(({ name }) => byName.has(name) && isWanted(byName.get(name)));
+  if (chosen.length === 0) throw new Error(`No branch that matches '${glob}' has those labels.`);
+  chosen.sort((a, b) => COLLATOR.compare(a.name, b.name));
 
-/** A list, map or path is followed by its parts. */
-function takeValue(rest) {
-  const datum = rest.pop();
-  const { list, map, entity, link, path } = datum;
-  if (list !== undefined) return `[${Array.from({ length: list }, () => takeValue(rest)).join(', ')}]`;
-  if (map) return `{${map.keys.map((key) => `${isolated(key)}: ${takeValue(rest)}`).join(', ')}}`;
-  if (entity) return `(${isolated(entity.id)}${entity.type && `:${isolated(entity.type)}`}${propsOf(entity)})`;
-  if (link) return `${end(link.source)}-${between(link)}->${end(link.target)} key ${value({ text: link.key })}`;
-  if (path !== undefined) return takePath(path, rest);
-  return Object.keys(datum).length ? value(datum) : 'null';
-}
-
-function takePath(length, rest) {
-  let { id } = rest.pop().entity;
-  let text = end(id);
-  for (let i = 0; i < length; i++) {
-    const { link } = rest.pop();
-    text += link.source === id ? `-${between(link)}->` : `<-${between(link)}-`;
-    ({ id } = rest.pop().entity);
-    text += end(id);
+  function askOne({ name, snapshot: { stamp } }) {
+    const { id, generation } = byName.get(name);
+    const asked = at ? ask(name, at, text) : askAt({ name, snapshot: { branch: id, generation, stamp } }, text);
+    return asked.catch((error) => Promise.reject(new Error(`On ${name}: ${error.message}`)));
   }
-  return text;
+
+  const results = [];
+  for (let values = 0; results.length < chosen.length && values < VALUES_MAX && !signal.aborted; ) {
+    const next = await Promise.all(chosen.slice(results.length, results.length + BRANCHES_AT_ONCE).map(askOne));
+    for (const { name, columns, rows, partial, values: own } of next) {
+      results.push({ columns, partial, rows: rows.map((row) => [textCell(name), ...row]) });
+      values += own.length;
+    }
+  }
+  const whole = results.length === chosen.length;
+  return {
+    columns: ['branch', ...results[0].columns],
+    rows: results.flatMap((result) => result.rows),
+    values: [],
+    partial: !whole || results.some((result) => result.partial),
+    about: `From ${whole ? '' : `${count(results.length)} of `}${counted(chosen.length, 'branch', 'branches')}`,
+  };
 }
 
-const end = (id) => `(${isolated(id)})`;
-
-const between = (link) => `[:${isolated(link.type)}${propsOf(link)}]`;
-
-const propsOf = ({ props }) =>
-  props.length ? ` {${props.map((prop) => `${isolated(prop.name)}: ${value(prop.value)}`).join(', ')}}` : '';
+/** The result of many branches has no name, and its first column has theirs. */
+function show({ name, columns, rows, values, partial, about }, at) {
+  const hrefOf = (id, row) => href('entity', { branch: name ?? row[0].datum.text, id, at });
+  const table = new Table(columns.map((title, i) => column(title, i, rows, hrefOf)), 'No rows.');
+  const onclick = () => saveCsv(partial ? 'first-rows.csv' : 'rows.csv', columns, rows);
+  const save = rows.length > 0 && h('button.save', { onclick }, partial ? 'Save these as CSV' : 'Save as CSV');
+  const title = `${partial ? 'The first ' : ''}${counted(rows.length, 'row')}`;
+  return [drawing(values, hrefOf), card(title, [about, save], table.show(rows, partial)), plot(columns, rows, !name)];
+}
 
 function column(title, i, rows, hrefOf) {
-  const number = ({ [i]: { datum } }) =>
-    datum.integer !== undefined ? BigInt(datum.integer) : datum.real !== undefined ? Number(datum.real) : undefined;
   const text = (row) => row[i].text;
-  if (rows.every((row) => number(row) !== undefined || text(row) === 'null')) {
-    return { title, key: number, text, show: text, numeric: true };
-  }
-  return textColumn(title, text, ({ [i]: { datum, text: shown } }) =>
-    datum.entity ? h('a', { href: hrefOf(datum.entity.id) }, shown) : h('code', shown));
+  const numeric = rows.every((row) => numberOf(row[i]) !== undefined || isNull(row[i]));
+  const show = (row) =>
+    row[i].datum.entity ? h('a', { href: hrefOf(row[i].datum.entity.id, row) }, text(row)) : h('code', text(row));
+  return { title, key: (row) => row[i].key, compare: compareKeys, text, numeric, show: numeric ? text : show };
 }
 
 function drawing(values, hrefOf) {
