@@ -130,6 +130,21 @@ class WhatIsShownTest {
   }
 
   @Test
+  void labelsAreShownAndSearchedAndChooseTheBranchesOfAQuery() {
+    List<Branch> forks = db.branch("main").forkMany(List.of("wet-1", "wet-2", "wet-3"));
+    forks.get(0).setLabels(Map.of("state", "done", "rain", "<b>4,5</b>"));
+    forks.get(1).setLabels(Map.of("state", "done"));
+
+    browser.visit("branches");
+    browser.awaitText("rain=<b>4,5</b>");
+    browser.type("input[type=search]", "state=done");
+    assertThat(browser.count(".row")).isEqualTo(2);
+    ask("branch=wet-*&where=state=done", "RETURN 1", "From 2 branches");
+    ask("branch=wet-*&where=state=done,rain=<b>4,5</b>", "RETURN 1", "From 1 branch");
+    assertThat(column(1)).isEqualTo("\"wet-1\"");
+  }
+
+  @Test
   void aQueryOfAGlobIsPlottedAndSaved(@TempDir Path folder) throws IOException {
     List<Branch> forks = db.branch("main").forkMany(List.of("s-1", "s-2", "s-10"));
     forks.forEach(fork -> run(fork, "MATCH (r:Reach) SET r.flow = r.km * " + fork.name().length()));

@@ -2,7 +2,7 @@
 import { numberOf } from './cells.js';
 import { fill, h, svg } from './dom.js';
 import { counted } from './format.js';
-import { card, empty, remember, remembered } from './widgets.js';
+import { empty, remember, remembered } from './widgets.js';
 
 const [WIDTH, HEIGHT, LEFT, BOTTOM, MARGIN] = [900, 320, 80, 40, 12];
 const BARS = 30;
@@ -71,7 +71,7 @@ export function plot(columns, rows, byBranch) {
   }
 
   draw();
-  return card('Plot', null, h('div.params', kinds, of, against), picture);
+  return h('section.card', h('div.params', kinds, of, against), picture);
 }
 
 function extent(numbers) {

@@ -1,7 +1,8 @@
 // The tree of forks. Only the part that is open gets drawn.
 import { listBranches } from '../lib/api.js';
 import { fill, h, link } from '../lib/dom.js';
-import { COLLATOR, count, counted, stampTime, time } from '../lib/format.js';
+import { COLLATOR, count, counted, stampTime, time, visible } from '../lib/format.js';
+import { labelTexts } from '../lib/labels.js';
 import { badge, card, empty, later, matcher, searchBox } from '../lib/widgets.js';
 
 const AT_ONCE = 50;
@@ -12,18 +13,18 @@ const TOP = null;
 
 export function branches(params, signal) {
   return later(async () => {
-    const all = (await listBranches('ListBranches', signal)).sort((a, b) => COLLATOR.compare(a.name, b.name));
+    const all = (await listBranches('ListBranches', signal, { withLabels: true })).sort((a, b) => COLLATOR.compare(a.name, b.name));
     const ids = new Set(all.map((branch) => branch.id));
     const forks = Map.groupBy(all, ({ parentId }) => (ids.has(parentId) ? parentId : TOP));
     const tree = h('div.tree');
-    const search = searchBox('Find a branch', 'branch', '', draw);
+    const search = searchBox('Find a name or label', 'branch', '', draw);
 
     function draw() {
       const wanted = search.value.trim();
       const matches = matcher(wanted);
-      const found = all.filter((branch) => matches(branch.name));
+      const found = all.filter((branch) => matches(branch.name) || labelTexts(branch).some(matches));
       const depth = all.length <= OPEN_AT_FIRST_MAX ? Infinity : 1;
-      if (found.length === 0) fill(tree, empty('No branch has such a name.'));
+      if (found.length === 0) fill(tree, empty('No branch has such a name or label.'));
       else fill(tree, wanted ? level(found, forks, 0) : level(forks.get(TOP), forks, depth));
     }
 
@@ -60,12 +61,13 @@ function item(branch, forks, openDepth) {
   return h('li', row(branch, toggle), below);
 }
 
-function row({ name, parent, forkedAt, mirror, writers, expiresUnixMillis }, toggle) {
+function row({ name, parent, forkedAt, mirror, writers, expiresUnixMillis, labels }, toggle) {
   return h(
     'div.row',
     h('b', link(name, 'entity', { branch: name })),
     toggle,
     mirror && badge('mirror', 'busy'),
+    labelTexts({ labels }).map((text) => badge(visible(text))),
     writers.length > 0 && badge(`writers: ${writers.join(', ')}`),
     expiresUnixMillis !== '0' && badge(`expires ${time(expiresUnixMillis)}`, 'warn'),
     parent && [

@@ -84,7 +84,7 @@ function show({ name, columns, rows, values, partial, about }, at) {
   const onclick = () => saveCsv(partial ? 'first-rows.csv' : 'rows.csv', columns, rows);
   const save = rows.length > 0 && h('button.save', { onclick }, partial ? 'Save these as CSV' : 'Save as CSV');
   const title = `${partial ? 'The first ' : ''}${counted(rows.length, 'row')}`;
-  return [drawing(values, hrefOf), card(title, [about, save], table.show(rows, partial)), plot(columns, rows, !name)];
+  return [drawing(values, hrefOf), plot(columns, rows, !name), card(title, [about, save], table.show(rows, partial))];
 }
 
 function column(title, i, rows, hrefOf) {
