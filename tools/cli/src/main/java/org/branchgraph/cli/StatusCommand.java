@@ -137,7 +137,10 @@ final class StatusCommand extends ClientCommand {
     List<NodeStatus> shown =
         shortlist(
             status.getNodesList(),
-            node -> node.getState() != NodeStatus.State.UP || node.getOverloaded() || node.getTroubleCount() > 0);
+            node ->
+                node.getState() != NodeStatus.State.UP
+                    || node.getOverloaded()
+                    || node.getTroubleCount() > 0);
     for (NodeStatus node : shown) {
       table.row(
           node.getName(),

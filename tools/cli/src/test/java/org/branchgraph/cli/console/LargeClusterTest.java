@@ -40,7 +40,8 @@ class LargeClusterTest {
   }
 
   private static void nodesAndShards(Browser browser) throws IOException {
-    browser.awaitText("Partly unavailable", "1 down", "1 slow", "998 up", "1 leaderless", "5 degraded");
+    browser.awaitText(
+        "Partly unavailable", "1 down", "1 slow", "998 up", "1 leaderless", "5 degraded");
     assertThat(browser.count(".dots a")).isEqualTo(1000 + 2001);
     browser.screenshot("large-overview");
 
