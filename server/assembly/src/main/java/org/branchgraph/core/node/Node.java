@@ -1,5 +1,7 @@
 package org.branchgraph.core.node;
 
+import org.branchgraph.core.query.push.ColumnScans;
+import org.branchgraph.core.query.Queries;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.ArrayList;
@@ -32,7 +34,6 @@ import org.branchgraph.core.image.Images;
 import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Identity;
 import org.branchgraph.core.net.Rpc;
-import org.branchgraph.core.query.Cypher;
 import org.branchgraph.core.query.push.FragmentService;
 import org.branchgraph.core.query.push.Sites;
 import org.branchgraph.core.query.push.TableCache;
@@ -112,6 +113,7 @@ public final class Node {
     Catalog access = catalog.on(lane);
     Router router = new Router(rpc, access, peers, GroupChanges::plannedShards);
     Sites sites = new Sites(rpc, router, () -> images.readerOn(lane), heap.heapBytes());
+    Queries queries = new Queries(router, sites, heap.heapBytes(), clock);
     Gateway gateway =
         new Gateway(
             rpc,
@@ -121,7 +123,7 @@ public final class Node {
             cache,
             heap,
             recentUsers,
-            Cypher.factory(router, sites, heap.heapBytes(), clock));
+            queries);
     gateway.transactions().setPresence(membership.lease());
     Api api = new Api();
     Services services =
@@ -136,16 +138,17 @@ public final class Node {
         gateway.transactions(),
         services.replicas());
     IndexService.serve(rpc, services.replicas(), access, indexMemory);
-    FragmentService.serve(
+    ColumnScans scans = FragmentService.serve(
         gateway.rpc(),
         gateway.catalog(),
-        gateway.router(),
+        sites,
         gateway.reader(),
         gateway.heap(),
         gateway.sessions(),
         services.replicas(),
         images.readerOn(lane),
         tables);
+    queries.install(gateway.transactions(), gateway.views(), scans);
     Revocations revocations = new Revocations(access);
     catalog.watch(List.of(CatalogTable.TOKENS), revocations::forget);
     services

@@ -187,7 +187,7 @@ public final class FrameWriter {
     }
   }
 
-  private static long varint(byte[] array, int from) {
+  static long varint(byte[] array, int from) {
     long value = 0;
     for (int at = from, shift = 0; ; at++, shift += VARINT_BITS) {
       value |= (long) (array[at] & VARINT_MASK) << shift;

@@ -1,5 +1,8 @@
 package org.branchgraph.core.query;
 
+import org.branchgraph.core.graph.CellsWriter;
+import java.util.function.Consumer;
+import org.branchgraph.core.query.value.Null;
 import static org.branchgraph.core.query.value.Null.NULL;
 
 import com.google.common.collect.Iterables;
@@ -33,6 +36,9 @@ import org.branchgraph.core.query.value.Relationship;
 final class ApiValues {
   private static final int BYTES_PER_DATUM = 64;
   private static final int ROW_BYTES_MAX = 32 << 20;
+
+  /** Of lists within lists. Parsers limit how deeply messages nest. */
+  private static final int CELL_DEPTH_MAX = 8;
 
   private final EditedGraph graph;
   private final Meter meter;
@@ -101,18 +107,62 @@ final class ApiValues {
 
   /** Adds the row to the page, and pays for it. */
   void encode(Object[] row, QueryPage.Builder page, QueryMemory memory) {
-    new Encoder(page, memory).addAll(Arrays.asList(row));
+    new Encoder(page::addValues, memory).addAll(Arrays.asList(row));
+  }
+
+  /** The same for a page of columns. */
+  void encode(Object[] row, List<CellsWriter> columns, QueryMemory memory) {
+    Encoder encoder = new Encoder(_ -> {}, memory);
+    for (int i = 0; i < row.length; i++) {
+      encoder.addCell(row[i], columns.get(i), 0);
+    }
   }
 
   /** Of one row. */
   private final class Encoder {
-    private final QueryPage.Builder page;
+    private Consumer<Datum> output;
     private final QueryMemory memory;
     private long bytes;
 
-    Encoder(QueryPage.Builder page, QueryMemory memory) {
-      this.page = page;
+    Encoder(Consumer<Datum> output, QueryMemory memory) {
+      this.output = output;
       this.memory = memory;
+    }
+
+    void addCell(Object value, CellsWriter column, int depth) {
+      int before = column.dataBytes();
+      switch (value) {
+        case Null _ -> column.addNull();
+        case Boolean flag -> column.addFlag(flag);
+        case Long integer -> column.addInteger(integer);
+        case Double real -> column.addReal(real);
+        case ByteString data -> column.addData(data);
+        case String _, Temporal _, CalendarDuration _ -> column.addText(value.toString());
+        case List<?> list when depth < CELL_DEPTH_MAX -> {
+          for (List<?> batch : Lists.partition(list, Rows.BATCH_ROWS_MAX)) {
+            fetchAmong(batch);
+            batch.forEach(item -> addCell(item, column.items(), depth + 1));
+          }
+          column.endList();
+        }
+        default -> {
+          output = column.addOther();
+          add(value);
+        }
+      }
+      int size = column.dataBytes() - before;
+      count(size + 2, CellsWriter.BYTES_PER_CELL + 3L * size);
+    }
+
+    private void count(int encoded, long held) {
+      bytes += encoded;
+      if (bytes > ROW_BYTES_MAX) {
+        throw new QueryError(
+            "a row of the result may have 32 MiB; return more rows, or less in each");
+      }
+      memory.add(held);
+      meter.tick(2);
+      meter.pass(encoded);
     }
 
     void addAll(Collection<?> values) {
@@ -126,15 +176,8 @@ final class ApiValues {
       Datum datum = head(value);
       long held = meter.scratch().bytes() - mark;
       meter.scratch().shrinkTo(mark);
-      bytes += datum.getSerializedSize();
-      if (bytes > ROW_BYTES_MAX) {
-        throw new QueryError(
-            "a row of the result may have 32 MiB; return more rows, or less in each");
-      }
-      memory.add(BYTES_PER_DATUM + Math.max(held, 2L * datum.getSerializedSize()));
-      meter.tick(2);
-      meter.pass(datum.getSerializedSize());
-      page.addValues(datum);
+      count(datum.getSerializedSize(), BYTES_PER_DATUM + Math.max(held, 2L * datum.getSerializedSize()));
+      output.accept(datum);
       switch (value) {
         case List<?> list -> addFetching(list);
         case Map<?, ?> map -> addAll(map.values());

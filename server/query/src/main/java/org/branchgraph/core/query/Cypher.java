@@ -1,5 +1,6 @@
 package org.branchgraph.core.query;
 
+import org.branchgraph.api.Query;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -17,52 +18,42 @@ import org.branchgraph.core.transaction.session.QueryEngine;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the queries of one transaction, and keeps those whose results are unfinished. */
-public final class Cypher implements QueryEngine {
+final class Cypher implements QueryEngine {
   private static final int UNFINISHED_MAX = 100;
 
   private final Host host;
-  private final Router router;
-  private final Sites sites;
-  private final Plans plans;
-  private final long heapBytes;
-  private final Clock clock;
+  private final Queries shared;
   private final Map<Long, OpenQuery> unfinished = new HashMap<>();
   private long lastCursor;
   private @Nullable Supplier<Instant> transactionTime;
 
-  /** For all transactions of one lane. */
-  public static QueryEngine.Factory factory(
-      Router router, Sites sites, long heapBytes, Clock clock) {
-    Plans plans = new Plans();
-    return host -> new Cypher(host, router, sites, plans, heapBytes, clock);
-  }
-
-  private Cypher(Host host, Router router, Sites sites, Plans plans, long heapBytes, Clock clock) {
-    this.clock = clock;
-    this.plans = plans;
-    this.sites = sites;
-    this.router = router;
-    this.heapBytes = heapBytes;
+  Cypher(Host host, Queries shared) {
     this.host = host;
+    this.shared = shared;
   }
 
   @Override
   public QueryPage serve(Request request, int editsSeen) {
+    Query query = request.getQuery();
+    boolean isNew = query.getColumnar() || query.getAcrossCount() > 0 || query.hasScan() || !query.getWarningsOf().isEmpty();
+    return answer(request, editsSeen).setKnowsTables(isNew).build();
+  }
+
+  private QueryPage.Builder answer(Request request, int editsSeen) {
     long cursor =
         request.getQuery().getCursor() == 0 ? ++lastCursor : request.getQuery().getCursor();
     try {
       QueryPage.Builder page = page(request, cursor, editsSeen);
       if (request.getQuery().getClose() || open(cursor).isDone()) {
         close(cursor);
-        return page.build();
+        return page;
       }
-      return page.setCursor(cursor).build();
+      return page.setCursor(cursor);
     } catch (QueryError error) {
       boolean ran = unfinished.containsKey(cursor) && open(cursor).isRunning();
       close(cursor);
       return QueryPage.newBuilder()
-          .setProblem(error.toProblem().toBuilder().setWhileRunning(ran))
-          .build();
+          .setProblem(error.toProblem().toBuilder().setWhileRunning(ran));
     } catch (Failure failure) {
       // Whichever read was under way when the time ran out would blame its replicas.
       boolean late =
@@ -90,7 +81,7 @@ public final class Cypher implements QueryEngine {
     }
     unfinished.put(
         cursor,
-        new OpenQuery(host, router, sites, plans, heapBytes, clock, transactionTime, editsSeen));
+        new OpenQuery(host, shared, transactionTime, editsSeen));
     transactionTime = open(cursor).transactionTime();
     return open(cursor)
         .start(

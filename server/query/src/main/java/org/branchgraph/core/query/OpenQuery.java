@@ -1,5 +1,14 @@
 package org.branchgraph.core.query;
 
+import java.util.ArrayList;
+import org.branchgraph.core.query.syntax.Expr;
+import java.util.Collection;
+import org.branchgraph.core.query.syntax.GraphName;
+import org.branchgraph.core.query.run.JointGraph;
+import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.api.PropScan;
+import org.branchgraph.core.query.plan.QueryPlan;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import java.time.Instant;
@@ -52,74 +61,47 @@ import org.jspecify.annotations.Nullable;
 
 /** One query, from its text to the last page of its result. */
 final class OpenQuery {
-  /** Of memory. The encoded page is several times smaller. */
-  private static final int PAGE_BYTES = 2 << 20;
+  private static final int SCAN_PROPS_MAX = 10_000;
 
   private sealed interface Compiled {}
 
-  private record Planned(Plans.Checked checked, Execution execution, boolean writes)
+  private record Planned(Plans.Checked checked, Execution execution, boolean writes, Map<String, Object> parameters, Indexes indexes)
       implements Compiled {}
 
   private record OnIndexes(IndexCommand command) implements Compiled {}
 
-  private record Page(QueryPage.Builder page, QueryMemory memory) {}
-
   private final QueryEngine.Host host;
   private final Transaction transaction;
-  private final Plans plans;
+  private final Queries shared;
   private final Clock clock;
   private final int editsSeen;
-  private final Account account;
+  private final SnapshotReader snapshot;
   private final Meter meter;
   private final EditedGraph graph;
   private final Environment environment;
-  private final ApiValues data;
-  private final IndexReader indexReader;
-  private final RemoteSnapshot remote;
-
-  /** The result of a query that has written, which is made whole before its edits count. */
-  private final Deque<Page> ready = new ArrayDeque<>();
-
-  private Rows rows = List::of;
-  private Iterator<Object[]> batch = Collections.emptyIterator();
+  private Answers.Answer answer = Answers.NONE;
+  private @Nullable BranchSet branches;
+  private boolean columnar;
   private boolean running;
-  private boolean exhausted;
 
-  OpenQuery(
-      QueryEngine.Host host,
-      Router router,
-      Sites sites,
-      Plans plans,
-      long heapBytes,
-      Clock clock,
-      @Nullable Supplier<Instant> transactionTime,
-      int editsSeen) {
-    this.clock = clock;
+  OpenQuery(QueryEngine.Host host, Queries shared, @Nullable Supplier<Instant> transactionTime, int editsSeen) {
     this.host = host;
-    this.plans = plans;
+    this.shared = shared;
     this.editsSeen = editsSeen;
+    clock = shared.clock;
     transaction = host.transaction();
-    account = host.account().forRequest();
-    meter =
-        new Meter(
-            heapBytes,
-            () -> transaction.deadline().giveWay("running the query"),
-            bytes -> QueryError.checking(() -> account.keep(bytes)));
-    RandomGenerator random = transaction.deadline().lane().random();
-    indexReader = new IndexReader(transaction, router, heapBytes, meter);
-    remote = new RemoteSnapshot(transaction, host.reader(), sites, meter);
-    StoredGraph stored = new StoredGraph(host.reader(), new Candidates(indexReader, meter), meter);
-    graph = new EditedGraph(stored, meter, random);
+    snapshot = new SnapshotReader(transaction, host.reader(), host.account(), shared);
+    meter = snapshot.meter;
+    graph = snapshot.graph;
     Supplier<Instant> began = Suppliers.memoize(() -> now(clock));
     environment =
         new Environment(
             graph,
             meter,
-            random,
+            transaction.deadline().lane().random(),
             new Regexes(),
             began,
             Objects.requireNonNullElse(transactionTime, began));
-    data = new ApiValues(graph, meter);
   }
 
   Supplier<Instant> transactionTime() {
@@ -137,7 +119,18 @@ final class OpenQuery {
    * @param alone whether the transaction does nothing else
    */
   QueryPage.Builder start(org.branchgraph.api.Query request, boolean alone) {
+    columnar = request.getColumnar();
+    if ((request.hasScan() || request.getAcrossCount() > 0) && !alone) {
+      throw new QueryError("a scan, or a query across branches, must be all of its transaction");
+    } else if (!request.getWarningsOf().isEmpty()) {
+      return warn(request, alone);
+    } else if (request.hasScan()) {
+      return scan(request.getScan());
+    }
     Compiled compiled = compile(request);
+    if (compiled instanceof Planned planned && request.getAcrossCount() > 0 && planned.checked().statement().mode() != Statement.Mode.EXPLAIN) {
+      return runAcross(planned, request);
+    }
     running = true;
     return switch (compiled) {
       case Planned planned -> run(planned, request.getOverBolt(), alone);
@@ -145,14 +138,74 @@ final class OpenQuery {
     };
   }
 
+  private QueryPage.Builder scan(PropScan scan) {
+    Limits.checkName("type", scan.getType());
+    scan.getPropsList().forEach(prop -> Limits.checkName("prop name", prop));
+    if (scan.getPropsCount() > SCAN_PROPS_MAX || Set.copyOf(scan.getPropsList()).size() < scan.getPropsCount() || scan.getPropsList().contains("")) {
+      throw new QueryError("a scan takes up to " + SCAN_PROPS_MAX + " props, each once and with a name");
+    }
+    transaction.forgoWrites();
+    answer = Answers.of(shared.parts().scans().open(scan, transaction, host.reader()));
+    return next().addColumns("id").addAllColumns(scan.getPropsList());
+  }
+
+  private QueryPage.Builder warn(org.branchgraph.api.Query request, boolean alone) {
+    if (alone) {
+      transaction.forgoWrites();
+    }
+    String text = request.getWarningsOf();
+    MissingNames names =
+        new MissingNames(
+            request.hasScan()
+                ? MissingNames.of(request.getScan())
+                : this.<Set<GraphName>>onWorker(
+                    () -> QueryParser.parse(text) instanceof Statement it ? GraphName.readBy(QueryResolver.resolve(it.query())) : Set.of(),
+                    QueryParser.bytesFor(text)));
+    if (request.getAcrossCount() == 0) {
+      answer = Answers.after(names.search(transaction, meter), Answers.lazy(pages(Rows.all(names::warnings))));
+    } else {
+      BranchSet all = openBranches(request);
+      Supplier<Collection<Object[]>> warnings =
+          () -> {
+            all.search(names);
+            return names.warnings();
+          };
+      answer = Answers.of(all, new ResultPages(Rows.all(warnings), graph, all.meter, columnar));
+    }
+    return next().addColumns("warning");
+  }
+
+  private BranchSet openBranches(org.branchgraph.api.Query request) {
+    transaction.forgoWrites();
+    branches = new BranchSet(request.getAcrossList(), host, shared, environment);
+    return branches;
+  }
+
+  private QueryPage.Builder runAcross(Planned planned, org.branchgraph.api.Query request) {
+    if (planned.checked().statement().mode() == Statement.Mode.PROFILE) {
+      throw new QueryError("PROFILE takes one branch at a time");
+    }
+    BranchSet all = openBranches(request);
+    var joint = new EditedGraph(new JointGraph(), all.meter, environment.random());
+    QueryPlan plan = planned.checked().plan();
+    Rows rows = Execution.across(plan, planned.parameters(), planned.indexes(), joint, environment.on(joint, all.meter), all);
+    running = true;
+    Rows result = plan.columns().isEmpty() ? List::of : rows;
+    answer = Answers.of(all, new ResultPages(result, joint, all.meter, columnar));
+    return next().addAllColumns(planned.execution().columns());
+  }
+
+  private ResultPages pages(Rows rows) {
+    return new ResultPages(rows, graph, meter, columnar);
+  }
+
   private QueryPage.Builder run(IndexCommand command, org.branchgraph.api.Query request) {
-    var commands = new IndexCommands(host, indexReader, clock);
-    exhausted = !(command instanceof IndexCommand.Show);
+    var commands = new IndexCommands(host, snapshot.indexes, clock);
     return switch (command) {
       case IndexCommand.Create create -> commands.create(create, request);
       case IndexCommand.Drop drop -> commands.drop(drop, request);
       case IndexCommand.Show _ -> {
-        batch = commands.show().iterator();
+        answer = Answers.lazy(pages(Rows.all(commands::show)));
         yield next().addAllColumns(IndexCommands.COLUMNS);
       }
     };
@@ -164,8 +217,9 @@ final class OpenQuery {
     } else if (alone) {
       transaction.forgoWrites();
     }
-    rows = compiled.execution().open();
-    QueryPage.Builder first = compiled.writes() ? write(countsDetached) : next();
+    ResultPages pages = pages(compiled.execution().open());
+    answer = Answers.lazy(pages);
+    QueryPage.Builder first = compiled.writes() ? write(pages, countsDetached) : next();
     if (first.getEdits() == 0) {
       // Also a query that reads nothing has a stamp.
       transaction.fixSnapshot();
@@ -179,14 +233,15 @@ final class OpenQuery {
 
   private Compiled compile(org.branchgraph.api.Query request) {
     long bytes = QueryParser.bytesFor(request.getText());
-    Map<String, Object> parameters = data.parameters(request);
+    Map<String, Object> parameters = new ApiValues(graph, meter).parameters(request);
+    parameters.put(Expr.BRANCH.name(), transaction.branch().getName());
     Indexes indexes = Indexes.in(transaction.layers().catalog().view());
     var key = new Plans.Key(request.getText(), Set.copyOf(parameters.keySet()), indexes);
     if (clock.isAgreed()) {
       parameters.put(TemporalFunctions.NOW, environment.now().get().atZone(ZoneOffset.UTC));
     }
     Function<Plans.Checked, Compiled> build =
-        checked -> build(checked, parameters, indexes, request.getReadOnly());
+        checked -> build(checked, parameters, indexes, request.getReadOnly() || request.getAcrossCount() > 0);
     Supplier<Compiled> fromText =
         () ->
             switch (QueryParser.parse(request.getText())) {
@@ -194,28 +249,24 @@ final class OpenQuery {
               case IndexCommand command -> new OnIndexes(command);
             };
     Compiled compiled =
-        plans.get(key) instanceof Plans.Checked known
+        shared.plans.get(key) instanceof Plans.Checked known
             ? build.apply(known)
             : onWorker(fromText, bytes);
     if (compiled instanceof Planned planned) {
-      plans.put(key, planned.checked());
+      shared.plans.put(key, planned.checked());
     }
     // The tree and the operators are a small part of what parsing takes.
     meter.memory().add(bytes / 8);
     return compiled;
   }
 
-  private Compiled onWorker(Supplier<Compiled> work, long bytes) {
+  private <T> T onWorker(Supplier<T> work, long bytes) {
     QueryError.checking(() -> transaction.work().take(bytes));
     Deadline deadline = transaction.deadline();
-    Object outcome =
+    Supplier<T> outcome =
         deadline.lane().offload(() -> attempt(work)).await(deadline, "the query to be planned");
     transaction.work().giveBack(bytes);
-    if (outcome instanceof QueryError error) {
-      throw error;
-    }
-
-    return (Compiled) outcome;
+    return outcome.get();
   }
 
   private static Plans.Checked plan(Statement spelt, Plans.Key key) {
@@ -234,26 +285,28 @@ final class OpenQuery {
     }
     return new Planned(
         checked,
-        new Execution(statement, checked.plan(), parameters, indexes, graph, environment, remote),
-        writes);
+        new Execution(statement, checked.plan(), parameters, indexes, graph, environment, snapshot.remote),
+        writes, parameters, indexes);
   }
 
-  /** A worker would report the error as a bug. */
-  private static Object attempt(Supplier<Compiled> work) {
+  private static <T> Supplier<T> attempt(Supplier<T> work) {
     try {
-      return work.get();
-    } catch (QueryError error) {
-      return error;
+      return QueryError.deferred(work);
     } catch (StackOverflowError tooDeep) {
       // Planning shares no state, so it need not halt the node.
-      return new QueryError("the query is nested too deeply; pass data as parameters");
+      return () -> {
+        throw new QueryError("the query is nested too deeply; pass data as parameters");
+      };
     }
   }
 
-  private QueryPage.Builder write(boolean countsDetached) {
+  private QueryPage.Builder write(ResultPages pages, boolean countsDetached) {
+    // The result is made whole before the edits count.
+    List<ResultPages.Page> ready = new ArrayList<>();
     do {
-      ready.add(fill(transaction.deadline()));
-    } while (!exhausted);
+      ready.add(pages.fill(transaction.deadline()));
+    } while (!pages.isExhausted());
+    answer = Answers.whole(ready);
     List<WritePlan.EditStep> edits = graph.edits(transaction.isStrong());
     Map<String, Long> counts = graph.counts(countsDetached ? host.reader()::countLinksOf : _ -> 0);
     QueryError.checking(() -> host.edits().accept(edits));
@@ -269,37 +322,19 @@ final class OpenQuery {
   }
 
   boolean isDone() {
-    return exhausted && ready.isEmpty();
+    return answer.isDone();
   }
 
   QueryPage.Builder next() {
     transaction.showEdits(editsSeen);
     Deadline deadline = transaction.deadline();
-    Page page = ready.isEmpty() ? fill(deadline.within(deadline.millisLeft() / 4)) : ready.remove();
-    page.memory().clear();
-    return page.page();
-  }
-
-  /** Runs until the page is full, or has some rows and the pause has come. */
-  private Page fill(Deadline pause) {
-    Page page = new Page(QueryPage.newBuilder(), meter.memory().part());
-    while (!exhausted && page.memory().bytes() < PAGE_BYTES) {
-      if (batch.hasNext()) {
-        data.encode(batch.next(), page.page(), page.memory());
-      } else if (page.page().getValuesCount() > 0 && pause.passed()) {
-        break;
-      } else {
-        List<Object[]> next = rows.next();
-        data.prefetch(next);
-        batch = next.iterator();
-        exhausted = next.isEmpty();
-      }
-    }
-    return page;
+    return answer.next(deadline.within(deadline.millisLeft() / 4));
   }
 
   void close() {
-    remote.close();
-    account.close();
+    snapshot.close();
+    if (branches != null) {
+      branches.close();
+    }
   }
 }

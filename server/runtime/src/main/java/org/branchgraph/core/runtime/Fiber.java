@@ -96,6 +96,11 @@ public final class Fiber implements Runnable {
     return Invariants.present(RUNNING.get().fiber, "a fiber to wait in");
   }
 
+  /** The calling fiber's, for other fibers that work on its behalf. */
+  public static Executor scheduler() {
+    return current().scheduler;
+  }
+
   /** While the work runs, the calling fiber's steps reach its lane by way of the scheduler. */
   public static <T> T scheduledBy(Executor scheduler, Supplier<T> work) {
     Fiber fiber = current();

@@ -1,5 +1,6 @@
 package org.branchgraph.core.query.error;
 
+import java.util.function.Supplier;
 import org.branchgraph.api.QueryProblem;
 import org.branchgraph.core.runtime.Failure;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,21 @@ public final class QueryError extends RuntimeException {
       throw failure.kind() == Failure.Kind.INVALID_ARGUMENT
           ? new QueryError(failure.getMessage())
           : failure;
+    }
+  }
+
+  /**
+   * Does the work now, and leaves its error to whoever asks for the result. A worker or a fiber
+   * would report it as a bug.
+   */
+  public static <T> Supplier<T> deferred(Supplier<T> work) {
+    try {
+      T result = work.get();
+      return () -> result;
+    } catch (QueryError error) {
+      return () -> {
+        throw error;
+      };
     }
   }
 

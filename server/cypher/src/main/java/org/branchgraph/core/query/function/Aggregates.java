@@ -34,6 +34,11 @@ public final class Aggregates {
     /** Never with a null as the first argument. What it keeps, it pays for. */
     void add(List<Object> arguments, QueryMemory memory, Meter meter);
 
+    /** A cheaper {@link #add}, with any further argument as before. False if it has done nothing. */
+    default boolean tryAddFloat(double value, QueryMemory memory) {
+      return false;
+    }
+
     Object result(Meter meter);
 
     /** For a run that has begun on another node. */
@@ -113,6 +118,12 @@ public final class Aggregates {
       count++;
     }
 
+    @Override
+    public boolean tryAddFloat(double value, QueryMemory memory) {
+      count++;
+      return true;
+    }
+
     public void addRows(int more) {
       count += more;
     }
@@ -157,6 +168,12 @@ public final class Aggregates {
       } else {
         addFloat((Double) arguments.getFirst());
       }
+    }
+
+    @Override
+    public boolean tryAddFloat(double value, QueryMemory memory) {
+      addFloat(value);
+      return true;
     }
 
     public void addInteger(long more) {
@@ -236,6 +253,12 @@ public final class Aggregates {
     }
 
     @Override
+    public boolean tryAddFloat(double value, QueryMemory memory) {
+      statistics.add(value);
+      return true;
+    }
+
+    @Override
     public List<Object> state() {
       return List.of(ByteString.copyFrom(statistics.snapshot().toByteArray()));
     }
@@ -263,6 +286,11 @@ public final class Aggregates {
 
     private Extreme(int sign) {
       this.sign = sign;
+    }
+
+    @Override
+    public boolean tryAddFloat(double value, QueryMemory memory) {
+      return beats(value);
     }
 
     /** Whether it is certain that this number would change nothing. */
@@ -326,76 +354,4 @@ public final class Aggregates {
     }
   }
 
-  private static final class Percentile implements Accumulator {
-    private final boolean interpolates;
-    private final List<Number> values = new ArrayList<>();
-    private double share;
-
-    Percentile(boolean interpolates) {
-      this.interpolates = interpolates;
-    }
-
-    @Override
-    public void add(List<Object> arguments, QueryMemory memory, Meter meter) {
-      share = arguments.get(1) instanceof Number number ? number.doubleValue() : Double.NaN;
-      if (!(share >= 0 && share <= 1)) {
-        throw new QueryError("a percentile is a number from 0 to 1");
-      }
-      memory.add(Meter.OBJECT_BYTES);
-      values.add((Number) arguments.getFirst());
-    }
-
-    @Override
-    public List<Object> state() {
-      return List.of(share, values);
-    }
-
-    @Override
-    public void merge(List<?> state, QueryMemory memory, Meter meter) {
-      List<?> more = (List<?>) state.getLast();
-      share = more.isEmpty() ? share : (Double) state.getFirst();
-      memory.add((long) Meter.OBJECT_BYTES * more.size());
-      more.forEach(value -> values.add((Number) value));
-    }
-
-    @Override
-    public Object result(Meter meter) {
-      if (values.isEmpty()) {
-        return NULL;
-      } else if (!interpolates) {
-        return select(Math.max(0, (int) Math.ceil(share * values.size()) - 1), meter);
-      }
-      double position = share * (values.size() - 1);
-      double below = select((int) position, meter).doubleValue();
-      double above = select((int) Math.ceil(position), meter).doubleValue();
-      return below == above ? below : below + (above - below) * (position - Math.floor(position));
-    }
-
-    /** Quickselect: the value that sorting would put at this index. */
-    private Number select(int index, Meter meter) {
-      // The middle as the pivot takes quadratic time for values that rise and then fall.
-      RandomGenerator pivots = new SplittableRandom(index);
-      int low = 0;
-      int high = values.size() - 1;
-      while (low < high) {
-        Number pivot = values.get(pivots.nextInt(low, high + 1));
-        int left = low;
-        int right = high;
-        while (left <= right) {
-          while (Comparisons.order(values.get(left), pivot, meter) < 0) {
-            left++;
-          }
-          while (Comparisons.order(values.get(right), pivot, meter) > 0) {
-            right--;
-          }
-          if (left <= right) {
-            Collections.swap(values, left++, right--);
-          }
-        }
-        low = right < index ? left : low;
-        high = index < left ? right : high;
-      }
-      return values.get(index);
-    }
-  }
 }

@@ -18,4 +18,9 @@ public record Environment(
     RandomGenerator random,
     Regexes regexes,
     Supplier<Instant> now,
-    Supplier<Instant> transactionTime) {}
+    Supplier<Instant> transactionTime) {
+  /** At the same times, for a part of the query that has a graph and a meter of its own. */
+  public Environment on(Elements otherGraph, Meter otherMeter) {
+    return new Environment(otherGraph, otherMeter, random, new Regexes(), now, transactionTime);
+  }
+}

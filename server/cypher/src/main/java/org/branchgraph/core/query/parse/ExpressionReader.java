@@ -424,6 +424,8 @@ final class ExpressionReader {
     List<Expr> arguments = readAll(rule.functionArgument());
     if (name.equals("exists") && arguments.size() == 1) {
       return exists(arguments.getFirst(), at(rule));
+    } else if (name.equals("branch") && arguments.isEmpty() && rule.DISTINCT() == null) {
+      return new Expr.Parameter(Expr.BRANCH.name(), at(rule));
     }
     return new Expr.Call(name, rule.DISTINCT() != null, arguments, at(rule));
   }

@@ -10,6 +10,9 @@ import org.branchgraph.core.query.error.Position;
 public sealed interface Expr {
   Expr TRUE = new Literal(true, Position.START);
 
+  /** {@code branch()}. As a parameter, it travels with the fragments that run on other nodes. */
+  Parameter BRANCH = new Parameter(VariableNames.hidden("branch"), Position.START);
+
   Position at();
 
   record Literal(Object value, Position at) implements Expr {}

@@ -17,13 +17,13 @@ public final class VariableNames {
 
   private final Multiset<String> mentions = LinkedHashMultiset.create();
 
-  private final Consumer<Expr> visitor;
+  private final Consumer<Object> visitor;
 
   private VariableNames() {
     this(_ -> {});
   }
 
-  private VariableNames(Consumer<Expr> visitor) {
+  private VariableNames(Consumer<Object> visitor) {
     this.visitor = visitor;
   }
 
@@ -60,7 +60,18 @@ public final class VariableNames {
 
   /** Visits the expression and all within it, in its subqueries too. */
   public static void visit(Expr expr, Consumer<Expr> visitor) {
-    new VariableNames(visitor).add(expr);
+    new VariableNames(
+            part -> {
+              if (part instanceof Expr inner) {
+                visitor.accept(inner);
+              }
+            })
+        .add(expr);
+  }
+
+  /** Visits its clauses, assignments, expressions, and the nodes and links of its patterns. */
+  static void visitParts(Query query, Consumer<Object> visitor) {
+    new VariableNames(visitor).add(query);
   }
 
   public static Multiset<String> in(Expr expr) {
@@ -102,6 +113,7 @@ public final class VariableNames {
   }
 
   private void add(Clause clause) {
+    visitor.accept(clause);
     switch (clause) {
       case Clause.Match it -> {
         it.paths().forEach(this::add);
@@ -133,12 +145,14 @@ public final class VariableNames {
   }
 
   private void add(Clause.Assignment assignment) {
+    visitor.accept(assignment);
     List.of(assignment.subject(), assignment.name(), assignment.value()).forEach(this::add);
   }
 
   private void add(PathPattern path) {
     mentions.add(path.variable());
     for (PathPattern.Element element : path.elements()) {
+      visitor.accept(element);
       mentions.add(element.variable());
       add(element.props());
       add(element.where());

@@ -13,7 +13,7 @@ import org.branchgraph.core.query.value.Relationship;
 import org.jspecify.annotations.Nullable;
 
 /** The graph of expressions that run apart from their transaction. No node ever reaches them. */
-public final class NoGraph implements Graph {
+public class NoGraph implements Graph {
   @Override
   public Iterator<NodeValue> scan(@Nullable String type, Span span) {
     return Collections.emptyIterator();

@@ -236,14 +236,7 @@ final class PushdownPlanner {
   }
 
   private List<Expr> expressionsOf(Step step) {
-    return switch (step) {
-      case Step.Filter it -> List.of(it.condition());
-      case Step.Compute it -> Lists.transform(it.items(), Clause.Item::value);
-      case Step.Order it -> Lists.transform(it.keys(), Clause.SortKey::value);
-      case Step.Distinct it -> it.keys().stream().filter(key -> !key.equals(subject)).toList();
-      case Step.Aggregate it -> Lists.newArrayList(Iterables.concat(it.keys(), it.aggregates()));
-      default -> List.of();
-    };
+    return step instanceof Step.Distinct it ? it.keys().stream().filter(key -> !key.equals(subject)).toList() : step.expressions();
   }
 
   private boolean usesWholeNode(Expr expr) {

@@ -1,5 +1,7 @@
 package org.branchgraph.core.query.plan;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.util.Collections;
 import java.util.List;
 import org.branchgraph.core.query.index.Criterion;
@@ -12,6 +14,26 @@ import org.jspecify.annotations.Nullable;
  * One step of a plan. Unless it says otherwise, it keeps the variables of the rows that it gets.
  */
 public sealed interface Step {
+  /** Those of a filter, a computation, an ordering or a grouping. */
+  default List<Expr> expressions() {
+    return switch (this) {
+      case Filter it -> List.of(it.condition());
+      case Compute it -> Lists.transform(it.items(), Clause.Item::value);
+      case Order it -> Lists.transform(it.keys(), Clause.SortKey::value);
+      case Distinct it -> it.keys();
+      case Aggregate it -> Lists.newArrayList(Iterables.concat(it.keys(), it.aggregates()));
+      default -> List.of();
+    };
+  }
+
+  /** Whether it finds nodes or links. */
+  default boolean readsGraph() {
+    return switch (this) {
+      case Scan _, Search _, IndexSeek _, Seek _, Expand _, Repeat _ -> true;
+      default -> false;
+    };
+  }
+
   /** Each node of a type, or of all. */
   record Scan(String node, @Nullable String type) implements Step {}
 

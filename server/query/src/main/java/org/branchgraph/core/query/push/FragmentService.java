@@ -51,6 +51,7 @@ public final class FragmentService {
   private final LastWrites lastWrites;
   private final QueryWorkers workers;
   private final Tables tables;
+  private final ViewScanner scanner;
   private final Map<FragmentRequest, FragmentJob> jobs = new HashMap<>();
   private boolean tidies;
 
@@ -70,7 +71,7 @@ public final class FragmentService {
     tabs = sessions.tabs();
     lastWrites = new LastWrites(replicas);
     workers = new QueryWorkers(lane, replicas);
-    ViewScanner scanner =
+    scanner =
         new ViewScanner(
             reader,
             (spec, span, deadline) -> ViewDiff.read(router, reader, spec, span, deadline),
@@ -79,10 +80,11 @@ public final class FragmentService {
     tables = new Tables(cache, scanner, workers);
   }
 
-  public static void serve(
+  /** Returns the lane's scans, which share its workers and its cache. */
+  public static ColumnScans serve(
       Rpc rpc,
       Catalog catalog,
-      Router router,
+      Sites sites,
       ViewReader reader,
       HeapBudget heap,
       Sessions sessions,
@@ -90,9 +92,10 @@ public final class FragmentService {
       ImageReader images,
       TableCache cache) {
     FragmentService service =
-        new FragmentService(catalog, router, reader, heap, sessions, replicas, images, cache);
+        new FragmentService(catalog, sites.router, reader, heap, sessions, replicas, images, cache);
     rpc.serve(RUN, (_, request) -> service.poll(request));
     rpc.serve(LastWrites.ASK, service::lastWrite);
+    return new ColumnScans(sites, cache, service.scanner.patient(), service.workers, service::startTidying);
   }
 
   private LastWriteReply lastWrite(int shard, LastWriteRequest request) {

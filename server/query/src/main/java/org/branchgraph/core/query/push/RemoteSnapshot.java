@@ -33,7 +33,7 @@ public final class RemoteSnapshot implements Remote, AutoCloseable {
   private static final int CALLS_AT_ONCE = 64;
 
   /** An ordinary read may still succeed where a shard does not answer, at an older stamp. */
-  static final long PATIENCE_MILLIS = 2000;
+  public static final long PATIENCE_MILLIS = 2000;
 
   private final Transaction transaction;
   private final BatchReader reader;

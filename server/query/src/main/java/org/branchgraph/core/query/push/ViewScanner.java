@@ -37,8 +37,19 @@ final class ViewScanner {
   private final Changes changes;
   private final Catalog catalog;
   private final QueryWorkers workers;
+  private final long stepMillis;
 
   ViewScanner(ViewReader reader, Changes changes, Catalog catalog, QueryWorkers workers) {
+    this(reader, changes, catalog, workers, STEP_MILLIS);
+  }
+
+  /** For a reader that has no other way, and so waits as long as its caller does. */
+  ViewScanner patient() {
+    return new ViewScanner(reader, changes, catalog, workers, Integer.MAX_VALUE);
+  }
+
+  private ViewScanner(ViewReader reader, Changes changes, Catalog catalog, QueryWorkers workers, long stepMillis) {
+    this.stepMillis = stepMillis;
     this.workers = workers;
     this.reader = reader;
     this.changes = changes;
@@ -84,7 +95,7 @@ final class ViewScanner {
         ViewScanner::spec,
         spans,
         Pages::overlay,
-        deadline.within(STEP_MILLIS));
+        deadline.within(stepMillis));
   }
 
   private static ScanSpec spec(Layer layer) {
@@ -168,14 +179,14 @@ final class ViewScanner {
         || !note(later.spec(0, false).setUncached(true).setSince(since), span, changed, deadline)) {
       return false;
     }
-    CatalogView current = catalog.refresh(deadline.within(STEP_MILLIS));
+    CatalogView current = catalog.refresh(deadline.within(stepMillis));
     return ViewNames.isRetained(one, current) && ViewNames.isRetained(other, current);
   }
 
   private boolean note(ScanSpec.Builder spec, Span span, ChangedKeys changed, Deadline deadline) {
 
     for (Span rest = span; rest != null; ) {
-      Page page = changes.read(spec.build(), rest, deadline.within(STEP_MILLIS));
+      Page page = changes.read(spec.build(), rest, deadline.within(stepMillis));
       if (page.getCount() > 0 && !workers.compute(() -> changed.add(page))) {
         return false;
       }

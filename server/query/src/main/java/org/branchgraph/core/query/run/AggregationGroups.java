@@ -30,7 +30,7 @@ final class AggregationGroups {
     private final List<Aggregate> aggregates = new ArrayList<>();
 
     Formulas(List<Expr> keys, List<Expr.Call> calls, Context context, RowLayout input) {
-      this.keys = context.compile(keys, input);
+      this.keys = context.compileKeys(keys, input);
       for (Expr.Call call : calls) {
         aggregates.add(
             new Aggregate(call, Aggregates.of(call), context.compile(call.arguments(), input)));
@@ -61,7 +61,7 @@ final class AggregationGroups {
     return withKeys(valuesOf(keys, row));
   }
 
-  private Group withKeys(Object[] values) {
+  Group withKeys(Object[] values) {
     return groups.computeIfAbsent(new Key(Grouping.single(values), meter), _ -> new Group(values));
   }
 
@@ -129,8 +129,11 @@ final class AggregationGroups {
 
     /** To one of its aggregates. */
     void add(int index, Object[] row) {
+      addArguments(index, valuesOf(aggregates.get(index).arguments(), row));
+    }
+
+    void addArguments(int index, Object[] given) {
       Aggregate aggregate = aggregates.get(index);
-      Object[] given = valuesOf(aggregate.arguments(), row);
       try {
         for (int k = 0; k < given.length; k++) {
           aggregate.definition().signature().require(k, given[k]);

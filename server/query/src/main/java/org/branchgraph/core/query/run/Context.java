@@ -1,5 +1,6 @@
 package org.branchgraph.core.query.run;
 
+import java.util.HashMap;
 import java.time.Instant;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -31,6 +32,9 @@ final class Context {
   private final @Nullable Remote remote;
   private final boolean writes;
   private int steps;
+
+  /** An aggregation whose rows are the states of its groups, for merging with other branches'. */
+  Step.@Nullable Aggregate unfinished;
 
   /** While an {@code EXISTS} is being compiled, which wants only one row. */
   boolean wantsOneRow;
@@ -70,8 +74,33 @@ final class Context {
         false);
   }
 
+  /** For a program that is compiled only to learn what its rows hold. */
+  Context forLayouts() {
+    Map<String, Object> all = new HashMap<>(parameters);
+    all.put(Expr.BRANCH.name(), "");
+    var nothing = new EditedGraph(new NoGraph(), meter(), environment.random());
+    return new Context(nothing, environment, all, indexes, null, false);
+  }
+
+  /** For the steps that one of many branches runs alone. */
+  Context of(Branches.Member member) {
+    Map<String, Object> all = new HashMap<>(parameters);
+    all.put(Expr.BRANCH.name(), member.name());
+    return new Context(member.graph(), member.environment(), all, indexes, member.remote(), false);
+  }
+
   Remote remote() {
     return Invariants.present(remote, "a transaction");
+  }
+
+  /** Whether its rows come from many branches, so that it has no graph to read. */
+  boolean isJoint() {
+    return graph.stored() instanceof JointGraph;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A subquery may have an equal one.
+  boolean leavesUnfinished(Step.Aggregate step) {
+    return step == unfinished;
   }
 
   boolean writes() {
@@ -87,7 +116,7 @@ final class Context {
     return writes
         ? List.of()
         : layout.computed().stream()
-            .filter(each -> Leaves.subjectOf(each) != null && kept.containsAll(each.children()))
+            .filter(each -> (Leaves.subjectOf(each) != null && kept.containsAll(each.children())) || (isJoint() && each.equals(Expr.BRANCH)))
             .toList();
   }
 
@@ -95,8 +124,11 @@ final class Context {
     return environment;
   }
 
-  Object parameter(String name) {
-    return Invariants.present(parameters.get(name), "a parameter");
+  Object parameter(Expr.Parameter parameter) {
+    if (isJoint() && parameter.equals(Expr.BRANCH)) {
+      throw parameter.at().error("branch() has no value once the rows of many branches have been grouped; group by it");
+    }
+    return Invariants.present(parameters.get(parameter.name()), "a parameter");
   }
 
   Indexes indexes() {
@@ -122,6 +154,12 @@ final class Context {
 
   List<Formula> compile(List<? extends Expr> exprs, RowLayout layout) {
     return exprs.stream().map(expr -> compile(expr, layout)).toList();
+  }
+
+  /** For the values by which rows are grouped. */
+  List<Formula> compileKeys(List<Expr> keys, RowLayout layout) {
+    List<Formula> all = compile(keys, layout);
+    return isJoint() ? all.stream().map(key -> key.then(JointGraph::asKey)).toList() : all;
   }
 
   /** Fetches the bodies of the nodes in one column. */

@@ -37,6 +37,16 @@ public final class Execution {
     meter = environment.meter();
   }
 
+  /**
+   * The rows of a plan on many branches.
+   *
+   * @param graph that of the environment, over a {@link JointGraph}
+   */
+  public static Rows across(QueryPlan plan, Map<String, Object> parameters, Indexes indexes, EditedGraph graph, Environment environment, Branches branches) {
+    var joint = new Context(graph, environment, parameters, indexes, null, false);
+    return new Across(plan, branches, joint).open(environment.meter().memory());
+  }
+
   public List<String> columns() {
     return switch (mode) {
       case RUN -> Lists.transform(plan.columns(), VariableNames::spelling);

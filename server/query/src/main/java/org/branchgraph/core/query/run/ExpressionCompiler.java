@@ -84,7 +84,7 @@ final class ExpressionCompiler {
     return switch (expr) {
       case Expr.Literal it -> _ -> it.value();
       case Expr.Parameter it -> {
-        Object value = context.parameter(it.name());
+        Object value = context.parameter(it);
         yield _ -> value;
       }
       case Expr.Variable it -> throw RowLayout.unknown(it.name()).at(it.at());

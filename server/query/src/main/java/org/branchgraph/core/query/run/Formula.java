@@ -1,5 +1,6 @@
 package org.branchgraph.core.query.run;
 
+import java.util.function.UnaryOperator;
 import static org.branchgraph.core.query.value.Null.NULL;
 
 import java.util.List;
@@ -38,6 +39,10 @@ final class Formula implements Prefetch {
   @Override
   public void forRows(List<Object[]> rows) {
     prefetch.forRows(rows);
+  }
+
+  Formula then(UnaryOperator<Object> change) {
+    return new Formula(evaluator.andThen(change), prefetch, meter, at, isGiven);
   }
 
   Position at() {

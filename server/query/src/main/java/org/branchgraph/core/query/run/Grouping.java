@@ -1,5 +1,6 @@
 package org.branchgraph.core.query.run;
 
+import com.google.common.collect.Lists;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
@@ -27,8 +28,8 @@ final class Grouping {
   }
 
   Operator distinct(Step.Distinct distinct) {
-    List<Formula> keys = context.compile(distinct.keys(), input);
-    List<Expr> leaves = context.leavesToCarry(input, distinct.keys());
+    List<Formula> keys = context.compileKeys(distinct.keys(), input);
+    List<Expr> leaves = context.isJoint() ? List.of() : context.leavesToCarry(input, distinct.keys());
     int[] slots = leaves.stream().mapToInt(input::find).toArray();
     Prefetch prefetch = Prefetch.all(keys);
     return new Operator(
@@ -75,7 +76,7 @@ final class Grouping {
                     batch.forEach(row -> groups.of(row).add(row));
                   }
                   context.openGroups.remove(step);
-                  return groups.finish(first);
+                  return context.leavesUnfinished(step) ? Lists.transform(groups.states(), List::toArray) : groups.finish(first);
                 }));
   }
 }

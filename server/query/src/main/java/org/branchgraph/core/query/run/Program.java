@@ -36,14 +36,22 @@ final class Program {
   private final List<Line> lines = new ArrayList<>();
   private final List<Prefetch> onArguments = new ArrayList<>();
   private final int[] columns;
+  private final RowLayout output;
 
   /**
    * @param argument of the row that each run begins with. All of its rows begin with those columns.
    */
   Program(QueryPlan plan, RowLayout argument, Context context) {
+    this(plan, argument, argument, context);
+  }
+
+  /**
+   * @param source of the rows that its first step gets
+   */
+  Program(QueryPlan plan, RowLayout argument, RowLayout source, Context context) {
     this.context = context;
     this.argument = argument;
-    RowLayout layout = argument;
+    RowLayout layout = source;
     for (Step step : plan.steps()) {
       context.countStep();
       Line line = new Line(step);
@@ -57,6 +65,11 @@ final class Program {
       layout = operator.layout();
     }
     columns = layout.slots(plan.columns());
+    output = layout;
+  }
+
+  RowLayout layout() {
+    return output;
   }
 
   /** Where the plan's columns are in its rows. */
@@ -74,7 +87,16 @@ final class Program {
   }
 
   Rows open(Object[] first, QueryMemory memory) {
-    Rows rows = Rows.of(first);
+    return open(Rows.of(first), first, memory);
+  }
+
+  /** The plan's columns, of a run on these rows. Its argument is empty. */
+  Rows resultsOn(Rows source, QueryMemory memory) {
+    return narrowed(open(source, new Object[0], memory), new Object[0], columns);
+  }
+
+  private Rows open(Rows source, Object[] first, QueryMemory memory) {
+    Rows rows = source;
     for (int i = 0; i < operators.size(); i++) {
       context.meter().tick(1);
       Rows uncounted = operators.get(i).opener().open(rows, first, memory);
@@ -90,6 +112,9 @@ final class Program {
   }
 
   private Operator operator(Step step, QueryPlan rest, RowLayout input, Line line) {
+    if (context.isJoint() && step.readsGraph()) {
+      throw JointGraph.noPatterns();
+    }
     return switch (step) {
       case Step.Scan it -> new Scanning(context, input, it.node(), it.type(), rest).scan();
       case Step.IndexSeek it ->

@@ -1,5 +1,7 @@
 package org.branchgraph.core.query.run;
 
+import java.util.Collection;
+import java.util.function.Supplier;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.Arrays;
@@ -21,6 +23,11 @@ public interface Rows {
   static Rows of(Object[] only) {
     Iterator<Object[]> row = Iterators.singletonIterator(only);
     return () -> row.hasNext() ? List.<Object[]>of(row.next()) : List.of();
+  }
+
+  /** They are all made at the first request. */
+  static Rows all(Supplier<Collection<Object[]>> work) {
+    return new Buffered(work);
   }
 
   default Iterator<Object[]> iterator() {

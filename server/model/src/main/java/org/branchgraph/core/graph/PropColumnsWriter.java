@@ -1,0 +1,263 @@
+package org.branchgraph.core.graph;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import com.google.protobuf.ByteString;
+import org.branchgraph.api.CellBatch;
+import org.branchgraph.api.Cells;
+import java.util.HashMap;
+import org.branchgraph.core.graph.Header;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.branchgraph.core.graph.PackedHeader;
+import org.branchgraph.core.graph.PackedProp;
+import org.branchgraph.api.Prop;
+import org.branchgraph.api.PropScan;
+import java.util.Set;
+import com.google.protobuf.UnsafeByteOperations;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/**
+ * Lays a branch's own records over those that it inherits, and gathers the entities into the
+ * batches of a {@link PropScan}, straight from their bytes. One thread uses it at a time.
+ */
+public final class PropColumnsWriter {
+  /** About the most that it holds, with its pages and a batch or two that wait to be used. */
+  public static final int HELD_BYTES_MAX = 4 << 20;
+
+  private static final int CELLS_MAX = 1 << 16;
+  private static final int BYTES_MAX = 1 << 20;
+  private static final byte[] NONE = {};
+
+  /** A prop, and where the value of the present entity lies. */
+  private static final class Column {
+    final byte[] name;
+    CellsWriter cells = new CellsWriter(0);
+    byte[] array = NONE;
+    int from;
+    int to;
+
+    Column(byte[] name) {
+      this.name = name;
+    }
+  }
+
+  private final PropScan scan;
+  private final byte @Nullable [] type;
+  private final List<Column> columns = new ArrayList<>();
+  private final Map<ByteString, Column> byName = new HashMap<>();
+  private CellsWriter ids = new CellsWriter(0);
+  private int bytes;
+
+  /** The page with the header of the present entity, whose records may go on in the next pages. */
+  private byte[] header = NONE;
+
+  private int idFrom;
+  private int idTo;
+
+  public PropColumnsWriter(PropScan scan) {
+    this.scan = scan;
+    type = scan.hasType() ? scan.getTypeBytes().toByteArray() : null;
+    scan.getPropsList().asByteStringList().forEach(this::addColumn);
+  }
+
+  private Column addColumn(ByteString name) {
+    Column column = new Column(name.toByteArray());
+    columns.add(column);
+    byName.put(ByteString.copyFrom(column.name), column);
+    return column;
+  }
+
+  /** The live records of a page that matter to such a scan, with only its props in the headers. */
+  public static void copyWhatItReads(PropScan scan, Page page, PageWriter copy) {
+    Set<String> props = Set.copyOf(scan.getPropsList());
+    for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
+      if (!record.isLive() || !matters(scan, props, record)) {
+        continue;
+      } else if (record.part() == Part.PROP || !scan.getOnlyProps()) {
+        copy.add(record);
+        continue;
+      }
+      PackedHeader whole = Records.packedHeader(record.value());
+      PackedHeader.Builder wanted = PackedHeader.newBuilder().setTypeBytes(whole.getTypeBytes());
+      for (PackedProp prop : whole.getPropsList()) {
+        if (props.contains(prop.getName())) {
+          wanted.addProps(prop);
+        }
+      }
+      copy.add(Records.of(record.key(), wanted.build()));
+    }
+  }
+
+  /** Whether the record may change the result of a scan of these props. */
+  public static boolean matters(PropScan scan, Set<String> props, PageCursor record) {
+    return record.part() == Part.HEADER
+        || (record.part() == Part.PROP
+            && (!scan.getOnlyProps() || props.contains(Keys.rest(record.key()).getFirst())));
+  }
+
+  /**
+   * Moves both cursors on, up to a key or until the batch is full. Says whether it got there.
+   *
+   * @param inherited has no tombstones
+   * @param end empty for the end of both
+   */
+  public boolean add(PageCursor own, PageCursor inherited, ByteString end) {
+    Slice limit = Slice.of(end);
+    boolean bounded = !end.isEmpty();
+    if (ids.size() == 0) {
+      begin(Math.max(own.end - own.at, inherited.end - inherited.at));
+    }
+    while (own.valid() || inherited.valid()) {
+      int order = !own.valid() ? 1 : !inherited.valid() ? -1 : own.compareTo(inherited);
+      PageCursor record = order <= 0 ? own : inherited;
+      Part part = record.part();
+      // The key lies beyond one of the two pages, so only the other can reach it.
+      if (bounded && !(own.valid() && inherited.valid()) && record.compareTo(limit) >= 0) {
+        break;
+      } else if (part == Part.HEADER) {
+        endEntity();
+        if (isFull()) {
+          return false;
+        }
+        beginEntity(record, !scan.getOwn() || (order <= 0 && !(order == 0 && retypes(own, inherited))));
+      } else if (part == Part.PROP && record.isLive() && (order <= 0 || !scan.getOwn())) {
+        addProp(record);
+      }
+      record.next();
+      if (order == 0) {
+        inherited.next();
+      }
+    }
+    return true;
+  }
+
+  /** Sizes the columns for pages of so many bytes. */
+  private void begin(int pageBytes) {
+    int rows = Math.min(pageBytes / (2 * PageCursor.HEADER_BYTES), CELLS_MAX / (1 + columns.size()));
+    ids = new CellsWriter(rows);
+    columns.forEach(column -> column.cells = new CellsWriter(rows));
+  }
+
+  public boolean isFull() {
+    return bytes >= BYTES_MAX || (long) ids.size() * (1 + columns.size()) >= CELLS_MAX;
+  }
+
+  /** A change of type copies the header, whose props the branch has then not set itself. */
+  private boolean retypes(PageCursor own, PageCursor inherited) {
+    if (!own.isLive() || Records.type(own.value()).equals(Records.type(inherited.value()))) {
+      return false;
+    }
+    Map<String, ByteString> props = Records.createdProps(own.value());
+    if (scan.getOnlyProps()) {
+      props.keySet().retainAll(scan.getPropsList());
+    }
+    Map<String, ByteString> before = Records.createdProps(inherited.value());
+    return before.entrySet().containsAll(props.entrySet());
+  }
+
+  private void beginEntity(PageCursor record, boolean withProps) {
+    byte[] array = record.array;
+    int field = record.keyEnd;
+    int typeFrom = field;
+    if (record.isLive() && field < record.valueEnd && Encoder.number(array, field) == Header.TYPE_FIELD_NUMBER) {
+      typeFrom = Encoder.start(array, field);
+      field = Encoder.end(array, field);
+    }
+    if (!record.isLive() || (type != null && !Arrays.equals(array, typeFrom, field, type, 0, type.length))) {
+      return;
+    }
+    header = array;
+    idFrom = record.idOffset() + Short.BYTES;
+    idTo = record.partOffset();
+    for (; withProps && field < record.valueEnd; field = Encoder.end(array, field)) {
+      if (Encoder.number(array, field) == Header.PROPS_FIELD_NUMBER) {
+        int name = Encoder.start(array, field);
+        if (Encoder.number(array, name) == Prop.NAME_FIELD_NUMBER) {
+          int value = Encoder.end(array, name);
+          set(array, Encoder.start(array, name), value, Encoder.start(array, value), Encoder.end(array, value));
+        }
+      }
+    }
+  }
+
+  private void addProp(PageCursor record) {
+    int part = record.partOffset();
+    if (header.length > 0 && Arrays.equals(record.array, record.idOffset() + Short.BYTES, part, header, idFrom, idTo)) {
+      set(record.array, part + 1 + Short.BYTES, record.keyEnd, record.keyEnd, record.valueEnd);
+    }
+  }
+
+  private void set(byte[] array, int nameFrom, int nameTo, int from, int to) {
+    Column column = find(array, nameFrom, nameTo);
+    if (column == null && !scan.getOnlyProps() && from < to) {
+      column = addColumn(UnsafeByteOperations.unsafeWrap(array, nameFrom, nameTo - nameFrom));
+    }
+    if (column != null) {
+      column.array = array;
+      column.from = from;
+      column.to = to;
+    }
+  }
+
+  private @Nullable Column find(byte[] array, int from, int to) {
+    if (columns.size() > 4) {
+      return byName.get(UnsafeByteOperations.unsafeWrap(array, from, to - from));
+    }
+    for (int i = 0; i < columns.size(); i++) {
+      byte[] name = columns.get(i).name;
+      if (Arrays.equals(array, from, to, name, 0, name.length)) {
+        return columns.get(i);
+      }
+    }
+    return null;
+  }
+
+  /** Call it once no more records of the last entity can follow. */
+  public void endEntity() {
+    if (header.length == 0) {
+      return;
+    }
+    int valueBytes = 0;
+    for (int i = 0; i < columns.size(); i++) {
+      valueBytes += columns.get(i).to - columns.get(i).from;
+    }
+    if (valueBytes > 0 || !scan.getOwn()) {
+      for (int i = 0; i < columns.size(); i++) {
+        Column column = columns.get(i);
+        while (column.cells.size() < ids.size()) {
+          column.cells.addNull();
+        }
+        column.cells.addEncoded(column.array, column.from, column.to);
+        column.to = column.from;
+      }
+      ids.addBytes(Cells.Kind.TEXT_VALUE, header, idFrom, idTo);
+      bytes += valueBytes + idTo - idFrom;
+    }
+    header = NONE;
+  }
+
+  /** The entities that have ended, if there are any. Call it only between entities. */
+  public @Nullable CellBatch takeBatch() {
+    if (ids.size() == 0) {
+      return null;
+    }
+    CellBatch.Builder batch = CellBatch.newBuilder().addColumns(ids.build());
+    for (Column column : columns) {
+      while (column.cells.size() < ids.size()) {
+        column.cells.addNull();
+      }
+      if (scan.getOnlyProps() || column.cells.hasValues()) {
+        batch.addProps(new String(column.name, UTF_8)).addColumns(column.cells.build());
+      }
+    }
+    if (!scan.getOnlyProps()) {
+      columns.clear();
+      byName.clear();
+    }
+    ids = new CellsWriter(0);
+    bytes = 0;
+    return batch.build();
+  }
+}

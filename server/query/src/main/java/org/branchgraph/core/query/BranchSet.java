@@ -1,0 +1,289 @@
+package org.branchgraph.core.query;
+
+import com.google.common.collect.AbstractIterator;
+import org.branchgraph.core.runtime.Account;
+import java.util.ArrayDeque;
+import org.branchgraph.core.transaction.read.BatchReader;
+import org.branchgraph.api.Begin;
+import org.branchgraph.core.catalog.BranchRef;
+import org.branchgraph.core.query.run.Branches;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.api.CellBatch;
+import java.util.Collections;
+import org.branchgraph.core.query.push.ColumnScans;
+import org.branchgraph.core.runtime.Deadline;
+import java.util.Deque;
+import org.branchgraph.core.query.graph.EditedGraph;
+import org.branchgraph.core.query.function.Environment;
+import java.util.concurrent.Executor;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Fiber;
+import java.util.function.Function;
+import org.branchgraph.core.transaction.read.GraphReader;
+import org.branchgraph.core.runtime.Invariants;
+import java.util.Iterator;
+import com.google.common.collect.Iterators;
+import org.branchgraph.core.runtime.Lane;
+import java.util.LinkedHashSet;
+import java.util.List;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.query.value.Meter;
+import org.jspecify.annotations.Nullable;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.api.PropScan;
+import org.branchgraph.core.catalog.Quarantine;
+import org.branchgraph.api.QueryBranch;
+import org.branchgraph.core.transaction.session.QueryEngine;
+import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.query.run.Remote;
+import org.branchgraph.core.query.push.RemoteSnapshot;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.branchgraph.core.transaction.Transaction;
+import org.branchgraph.core.transaction.Transactions;
+/**
+ * The branches that one query reads together, each in a transaction of its own. The work goes on
+ * between the client's requests, so the timeout holds for each branch and each page.
+ */
+final class BranchSet implements Branches {
+  private static final int AT_ONCE = 6;
+
+  final Meter meter;
+  private final Queries shared;
+  private final QueryEngine.Host host;
+  private final Lane lane;
+  private final List<QueryBranch> branches;
+  private final Environment environment;
+  private final Account account;
+  private final long timeoutMillis;
+  private final Executor scheduler = Fiber.scheduler();
+
+  /** Of the snapshots that have been taken. Each part of a UNION reads the same. */
+  private final long[] stamps;
+
+  private final Set<Open> open = new LinkedHashSet<>();
+  private Deadline deadline;
+  private boolean closed;
+
+  /**
+   * @param environment gives the times
+   */
+  BranchSet(List<QueryBranch> branches, QueryEngine.Host host, Queries shared, Environment environment) {
+    this.branches = branches;
+    this.host = host;
+    this.shared = shared;
+    this.environment = environment;
+    lane = shared.router.lane();
+    stamps = new long[branches.size()];
+    account = host.account().forRequest();
+    deadline = host.transaction().deadline();
+    timeoutMillis = deadline.millisLeft();
+    meter = SnapshotReader.meter(shared, () -> deadline, account);
+    meter.memory().add((long) Meter.ENTRY_BYTES * branches.size());
+  }
+
+  /** Runs the work within the user's share of the lane. What it returns throws its error. */
+  <T> Promise<Supplier<T>> spawn(Supplier<T> work) {
+    return lane.spawn(() -> QueryError.deferred(() -> Fiber.scheduledBy(scheduler, work)));
+  }
+
+  /** Gives the work that follows a whole timeout. */
+  void renew() {
+    deadline = lane.deadline(timeoutMillis).abandonedWhen(() -> closed);
+    open.forEach(Open::renew);
+  }
+
+  @Override
+  public <T> Iterator<T> each(int ahead, Function<Member, Iterator<T>> items) {
+    return new AbstractIterator<>() {
+      private final Deque<Begun<T>> begun = new ArrayDeque<>();
+      private int next;
+      private int atOnce = 1;
+      private Iterator<T> current = Collections.emptyIterator();
+      private @Nullable Open member;
+
+      @Override
+      protected @Nullable T computeNext() {
+        while (!current.hasNext()) {
+          if (member != null) {
+            member.requireWhole();
+            member.close();
+          }
+          renew();
+          while (begun.size() < atOnce && next < branches.size()) {
+            begun.add(begin(next++, ahead, items));
+          }
+          if (begun.isEmpty()) {
+            return endOfData();
+          }
+          member = begun.element().member();
+          current = begun.remove().items().await().get();
+          // A LIMIT may need only the first, and what they share is read only once.
+          atOnce = Math.min(AT_ONCE, 2 * atOnce);
+        }
+        T item = current.next();
+        Invariants.present(member, "a branch").requireWhole();
+        return item;
+      }
+    };
+  }
+
+  private record Begun<T>(Open member, Promise<Supplier<Iterator<T>>> items) {}
+
+  private <T> Begun<T> begin(int index, int ahead, Function<Member, Iterator<T>> items) {
+    Open member = new Open(index);
+    return new Begun<>(
+        member,
+        spawn(
+            () -> {
+              member.begin();
+              Iterator<T> all = items.apply(member);
+              List<T> first = Lists.newArrayList(Iterators.limit(all, ahead));
+              return Iterators.concat(Iterators.consumingIterator(first.iterator()), all);
+            }));
+  }
+
+  /** For the end of the result. Throws if any branch has been deleted or rebased by now. */
+  List<Long> finish() {
+    renew();
+    Catalog catalog = host.transaction().layers().catalog();
+    catalog.refreshIfReachable(deadline.halfWithin(RemoteSnapshot.PATIENCE_MILLIS));
+    for (QueryBranch branch : branches) {
+      meter.tick(1);
+      shared.parts().views().branch(BranchRef.requested(branch.getBranch(), branch.getGeneration()), deadline);
+    }
+    return Longs.asList(stamps);
+  }
+
+  void close() {
+    closed = true;
+    List.copyOf(open).forEach(Open::close);
+    account.close();
+  }
+
+  /** One branch, from the start of its transaction. */
+  private final class Open implements Member {
+    private final int index;
+    private final Account reads = host.account().forRequest();
+    private final Account lasting = host.account().forRequest();
+    private @Nullable SnapshotReader snapshot;
+    private boolean ended;
+
+    Open(int index) {
+      this.index = index;
+      open.add(this);
+    }
+
+    void begin() {
+      QueryBranch branch = branches.get(index);
+      Begin begin =
+          Begin.newBuilder()
+              .setBranch(branch.getBranch())
+              .setGeneration(branch.getGeneration())
+              .setAt(stamps[index] == 0 ? branch.getAt() : stamps[index])
+              .setOwnLast(branch.getOwnLast())
+              .setStrong(host.transaction().isStrong())
+              .setSteady(true)
+              .setSkipsQueues(true)
+              .build();
+      Transactions transactions = shared.parts().transactions();
+      Transaction transaction = transactions.begin(begin, Transaction.Kind.READER, deadline.chargedTo(reads));
+      transaction.keepOn(lasting);
+      BatchReader reader = new BatchReader(transaction, new GraphReader(transactions, transaction));
+      snapshot = new SnapshotReader(transaction, reader, host.account(), shared);
+      if (ended) {
+        close();
+        throw Failure.Kind.UNAVAILABLE.because("the query has ended");
+      }
+      transaction.lookForCut();
+      transaction.holdStill();
+    }
+
+    private SnapshotReader snapshot() {
+      return Invariants.present(snapshot, "a transaction");
+    }
+
+    void renew() {
+      if (snapshot != null) {
+        snapshot.transaction.setDeadline(deadline.chargedTo(reads));
+      }
+    }
+
+    /** For after a read. */
+    void requireWhole() {
+      Transaction transaction = snapshot().transaction;
+      transaction.pinSnapshot();
+      stamps[index] = transaction.snapshot();
+      transaction.layers().requireUnerased();
+      Quarantine.requireWhole(transaction.branch(), transaction.snapshot());
+    }
+
+    @Override
+    public String name() {
+      return snapshot().transaction.branch().getName();
+    }
+
+    @Override
+    public EditedGraph graph() {
+      return snapshot().graph;
+    }
+
+    @Override
+    public Environment environment() {
+      return environment.on(graph(), snapshot().meter);
+    }
+
+    @Override
+    public Remote remote() {
+      return snapshot().remote;
+    }
+
+    @Override
+    public @Nullable Iterator<CellBatch> columns(PropScan wanted, long entitiesMax) {
+      SnapshotReader it = snapshot();
+      ColumnScans scans = shared.parts().scans();
+      if (!scans.isDenseAndAtMost(entitiesMax, wanted, it.transaction, it.reader)) {
+        return null;
+      }
+      ColumnScans.Scan scan = scans.open(wanted, it.transaction, it.reader);
+      return new AbstractIterator<>() {
+        @Override
+        protected @Nullable CellBatch computeNext() {
+          while (!scan.isDone()) {
+            if (scan.step() instanceof CellBatch batch) {
+              return batch;
+            }
+          }
+          return endOfData();
+        }
+      };
+    }
+
+    Iterator<Page> search(MissingNames names) {
+      return names.search(snapshot().transaction, snapshot().meter);
+    }
+
+    void close() {
+      ended = true;
+      open.remove(this);
+      if (snapshot != null) {
+        snapshot.close();
+        shared.parts().transactions().end(snapshot.transaction);
+      }
+      reads.close();
+      lasting.close();
+    }
+  }
+
+  /** Ends once it has met all the names, or has read all branches. */
+  void search(MissingNames names) {
+    Iterator<Page> pages = each(0, member -> ((Open) member).search(names));
+    while (!names.isEmpty() && pages.hasNext()) {
+      pages.next();
+      renew();
+    }
+  }
+}

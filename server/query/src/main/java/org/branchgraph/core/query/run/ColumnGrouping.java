@@ -1,0 +1,203 @@
+package org.branchgraph.core.query.run;
+
+import java.util.ArrayList;
+import org.branchgraph.api.CellBatch;
+import org.branchgraph.core.query.syntax.Expr;
+import org.branchgraph.core.query.plan.Fragment;
+import java.util.IdentityHashMap;
+import java.util.stream.IntStream;
+import org.branchgraph.core.query.plan.Leaves;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.core.query.value.Meter;
+import org.jspecify.annotations.Nullable;
+import org.branchgraph.api.PropScan;
+import org.branchgraph.core.query.plan.Pushdown;
+import org.branchgraph.core.query.value.QueryMemory;
+import org.branchgraph.core.query.plan.QueryPlan;
+import org.branchgraph.core.query.plan.Step;
+/**
+ * Adds batches of columns to the groups of an aggregation that follows a scan. Branches mostly have
+ * the same entities in the same order, so it guesses each row's group from the branch before.
+ */
+final class ColumnGrouping {
+  private static final int GUESS_BYTES = 64;
+  private static final int ROWS_PER_TICK = 2;
+
+  /** The group of a row, what that row had in the keys' columns, and the group of the next. */
+  private static final class Guess {
+    final AggregationGroups.Group group;
+    final byte[] cells;
+    @Nullable Guess next;
+
+    Guess(AggregationGroups.Group group, byte[] cells) {
+      this.group = group;
+      this.cells = cells;
+    }
+  }
+
+  private final PropScan scan;
+  private final List<Expr> leaves;
+  private final Meter meter;
+  private final List<Formula> conditions;
+  private final List<Formula> keys;
+  private final List<List<Formula>> arguments = new ArrayList<>();
+
+  /** For each leaf, its column in a batch, or -1 if the type determines it. */
+  private final int[] columnOf;
+
+  private final int[] conditionLeaves;
+  private final int[] keyLeaves;
+  private final int[] keyColumns;
+  private final List<int[]> argumentLeaves = new ArrayList<>();
+
+  /** For each aggregate, the column that is its only varying argument, or -1. */
+  private final int[] plainColumns;
+
+  private final boolean keysNameBranch;
+  private final boolean keepsMuch;
+  private final Map<AggregationGroups.Group, Guess> guesses = new IdentityHashMap<>();
+  private @Nullable Guess last;
+  private String lastBranch = "";
+
+  /** Null unless the steps are a scan of one type, and an aggregation of its nodes' leaves. */
+  static @Nullable ColumnGrouping of(List<Step> steps, Context context) {
+    // Scans leave out a root that is not in use.
+    if (!(steps.getFirst() instanceof Step.Scan(String node, String type)) || type == null || type.equals("Root")) {
+      return null;
+    }
+    Pushdown plan = Pushdown.of(node, type, new QueryPlan(steps.subList(1, steps.size()), List.of()));
+    return plan.totals() instanceof Step.Aggregate step
+            && step.aggregates().stream().noneMatch(Expr.Call::distinct)
+            && plan.fragment().ending() instanceof Fragment.Totals totals
+        ? new ColumnGrouping(type, plan.fragment(), totals, context)
+        : null;
+  }
+
+  private ColumnGrouping(String type, Fragment fragment, Fragment.Totals totals, Context context) {
+    List<String> props = List.copyOf(fragment.props());
+    scan = PropScan.newBuilder().setType(type).setOnlyProps(true).addAllProps(props).build();
+    leaves = fragment.leaves();
+    meter = context.meter();
+    columnOf =
+        leaves.stream()
+            .mapToInt(leaf -> Leaves.readsType(leaf) ? -1 : Leaves.propOf(leaf).map(prop -> 1 + props.indexOf(prop)).orElse(0))
+            .toArray();
+    RowLayout layout = RowLayout.EMPTY.withComputed(leaves).withComputed(List.of(Expr.BRANCH));
+    List<Expr> tests =
+        fragment.conditions().stream()
+            .filter(it -> !(it instanceof Expr.HasLabels test && leaves.contains(it) && test.labels().matches(type)))
+            .toList();
+    conditions = context.compile(tests, layout);
+    conditionLeaves = leavesIn(tests);
+    keys = context.compile(totals.keys(), layout);
+    keyLeaves = leavesIn(totals.keys());
+    keyColumns = IntStream.of(keyLeaves).map(leaf -> columnOf[leaf]).toArray();
+    keysNameBranch = totals.keys().stream().anyMatch(key -> key.contains(Expr.BRANCH::equals));
+    for (Expr.Call call : totals.aggregates()) {
+      arguments.add(context.compile(call.arguments(), layout));
+      argumentLeaves.add(leavesIn(call.arguments()));
+    }
+    plainColumns = totals.aggregates().stream().mapToInt(this::plainColumn).toArray();
+    keepsMuch =
+        IntStream.of(keyColumns).anyMatch(column -> column == 0)
+            || totals.aggregates().stream().anyMatch(call -> call.name().startsWith("percentile"));
+  }
+
+  private int[] leavesIn(List<Expr> exprs) {
+    return IntStream.range(0, leaves.size())
+        .filter(leaf -> columnOf[leaf] >= 0 && exprs.stream().anyMatch(expr -> expr.contains(leaves.get(leaf)::equals)))
+        .toArray();
+  }
+
+  private int plainColumn(Expr.Call call) {
+    int leaf = leaves.indexOf(call.arguments().getFirst());
+    boolean othersAreFixed =
+        call.arguments().stream().skip(1).allMatch(it -> it instanceof Expr.Literal || it instanceof Expr.Parameter);
+    return leaf >= 0 && othersAreFixed ? columnOf[leaf] : -1;
+  }
+
+  PropScan scan() {
+    return scan;
+  }
+
+  /** Whether a branch's totals would be as large as its columns. */
+  boolean keepsMuch() {
+    return keepsMuch;
+  }
+
+  void add(String branch, CellBatch batch, AggregationGroups groups, QueryMemory memory) {
+    CellsReader[] columns = batch.getColumnsList().stream().map(CellsReader::new).toArray(CellsReader[]::new);
+    Object[] row = new Object[leaves.size() + 1];
+    for (int leaf = 0; leaf < leaves.size(); leaf++) {
+      row[leaf] = leaves.get(leaf) instanceof Expr.HasLabels test ? test.labels().matches(scan.getType()) : List.of(scan.getType());
+    }
+    row[leaves.size()] = branch;
+    if (keysNameBranch && !branch.equals(lastBranch)) {
+      memory.add(-guesses.values().stream().mapToLong(it -> GUESS_BYTES + it.cells.length).sum());
+      guesses.clear();
+      last = null;
+    }
+    lastBranch = branch;
+    for (int at = 0; at < columns[0].size(); at++) {
+      meter.tick(at % ROWS_PER_TICK);
+      if (conditions.isEmpty() || passes(columns, at, row)) {
+        add(groupOf(columns, at, row, groups, memory), columns, at, row, memory);
+      }
+    }
+  }
+
+  private boolean passes(CellsReader[] columns, int at, Object[] row) {
+    fill(row, conditionLeaves, columns, at);
+    for (Formula condition : conditions) {
+      if (!condition.holds(row)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void fill(Object[] row, int[] some, CellsReader[] columns, int at) {
+    for (int leaf : some) {
+      row[leaf] = columns[columnOf[leaf]].value(at, meter);
+    }
+  }
+
+  private AggregationGroups.Group groupOf(CellsReader[] columns, int at, Object[] row, AggregationGroups groups, QueryMemory memory) {
+    if (last != null && last.next instanceof Guess guess && CellsReader.matches(guess.cells, columns, keyColumns, at)) {
+      last = guess;
+      return guess.group;
+    }
+    fill(row, keyLeaves, columns, at);
+    AggregationGroups.Group group = groups.withKeys(valuesOf(keys, row));
+    Guess guess = guesses.get(group);
+    if (guess == null) {
+      guess = new Guess(group, CellsReader.packed(columns, keyColumns, at));
+      memory.add(GUESS_BYTES + guess.cells.length);
+      guesses.put(group, guess);
+    }
+    if (last != null) {
+      last.next = guess;
+    }
+    last = guess;
+    return group;
+  }
+
+  private void add(AggregationGroups.Group group, CellsReader[] columns, int at, Object[] row, QueryMemory memory) {
+    for (int i = 0; i < plainColumns.length; i++) {
+      int column = plainColumns[i];
+      if (column < 0 || !columns[column].isReal(at) || !group.accumulators[i].tryAddFloat(columns[column].real(at), memory)) {
+        fill(row, argumentLeaves.get(i), columns, at);
+        group.addArguments(i, valuesOf(arguments.get(i), row));
+      }
+    }
+  }
+
+  private static Object[] valuesOf(List<Formula> formulas, Object[] row) {
+    Object[] values = new Object[formulas.size()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = formulas.get(i).on(row);
+    }
+    return values;
+  }
+}
