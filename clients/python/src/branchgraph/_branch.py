@@ -174,7 +174,13 @@ class Branch:
             begin.steady = begin.retries == 0
             return _query.alone(transaction, request, timeout)
 
-        return self._retrying(begin, attempt, timeout)
+        def warn() -> Result:
+            return self._query(_query.warnings_of(request), read_at, isolation, timeout)
+
+        result = self._retrying(begin, attempt, timeout)
+        read_at = (result._transaction._conversation.snapshot if result._transaction else 0) or None
+        result._warn = warn
+        return result
 
     def _retrying(
         self, begin: Begin, attempt: Callable[[Transaction], T], timeout: float | None = None
@@ -210,8 +216,10 @@ class Branch:
             if begin.retries > _IMMEDIATE_RETRIES:
                 backoff(begin.retries - _IMMEDIATE_RETRIES - 1)
 
-    def write_frame(self, frame: Any, *, message: str | None = None) -> int | None:
+    def write_frame(self, frame: Any, *, type: str | None = None, message: str | None = None) -> int | None:
         """Sets each row's props, as `Transaction.set_frame` does, in as many commits as it takes.
+
+        With `type`, the entities that are missing are created with it, and kept.
 
         Returns the highest of their stamps, or None if there are no rows. After an error, some of
         the rows may have been written; writing them again is harmless.
@@ -223,10 +231,33 @@ class Branch:
 
         def holding(piece: tuple[Frame, int]) -> Transaction:
             transaction = self.transaction("weak", message=message)
+            if type is not None:
+                ids = piece[0].ids[:]
+                found = {id for stored in self._stored(ids, []) for id in stored.ids}
+                for id in ids:
+                    if id not in found:
+                        transaction.put(id, type, kept=True)
             transaction._set_pieces([piece])
             return transaction
 
+        if type is not None:
+            _values.text("the type", type)
         return _bulk.commit_all(map(holding, _frames.pieces(frame, self._stored)))
+
+    def write_links(self, frame: Any, *, message: str | None = None) -> int | None:
+        """Adds a link for each row of a DataFrame with the columns of `Transaction.links_frame`.
+
+        A link of the same `key` is replaced. Rows without one are new links, also if they are
+        written again. It commits, returns and fails as `write_frame` does.
+        """
+        from branchgraph import _frames
+
+        def holding(edits: list[bytes], source: str) -> Transaction:
+            transaction = self.transaction("weak", message=message)
+            transaction._add_links(edits, source)
+            return transaction
+
+        return _bulk.commit_all(itertools.starmap(holding, _frames.link_pieces(frame)))
 
     def _stored(self, ids: list[str], props: list[str]) -> list[Frame]:
         """Each row is at least as new as this call. They need not be of one moment."""

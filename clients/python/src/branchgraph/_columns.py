@@ -149,7 +149,7 @@ def take_apart(frame: Any, stored: Stored) -> list[list[Run]]:
     pandas drops the notes in a join, among other steps, and makes a whole column of integers
     doubles for the sake of one cell. Only the store then knows which doubles stand for integers.
     """
-    columns = [_take_column(frame, position) for position in range(len(frame.columns))]
+    columns = [take_column(frame, position) for position in range(len(frame.columns))]
     noted = _trusted_notes(frame)
     doubtful: dict[str, int] = {}
     wanted = np.zeros(len(frame), bool)
@@ -199,7 +199,7 @@ def _trusted_notes(frame: Any) -> set[str]:
     return {*numbers, *frame.attrs.get(_INTEGERS, ())} - grown - cast
 
 
-def _take_column(frame: Any, position: int) -> list[Run]:
+def take_column(frame: Any, position: int) -> list[Run]:
     name, series = name_of(frame.columns[position]), frame.iloc[:, position]
     present = ~series.isna().to_numpy(bool)
     if series.dtype == object:

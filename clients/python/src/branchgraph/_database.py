@@ -143,6 +143,7 @@ class Database:
         text: str,
         params: Parameters | None = None,
         *,
+        across: bool = False,
         where: Labels | None = None,
         at: When | None = None,
         isolation: Isolation = "strong",
@@ -151,13 +152,37 @@ class Database:
         """Runs a Cypher query that only reads on each of many branches, given as names or globs.
 
         The first column is `branch`. The rows of one branch come together, and from one snapshot.
+
+        With `across`, there is no such column. Aggregates, DISTINCT, ORDER BY and LIMIT then take
+        the rows of all branches together, and `branch()` names that of a row. It raises NotFound
+        if a branch is deleted or rebased before the last row.
         """
         request = _query.request(text, params)
         request.query.read_only = True
-        return _query.across(
-            self._select(branches, where),
-            lambda branch: branch._query(request, at, isolation, timeout),
-        )
+        many = _query.Many(self._select(branches, where), at, isolation, timeout)
+        return many.together(request) if across else many.each(request)
+
+    def scan(
+        self,
+        branches: str | Iterable[str | Branch],
+        type: str | None = None,
+        props: Iterable[str] | None = None,
+        *,
+        inherited: bool = True,
+        where: Labels | None = None,
+        at: When | None = None,
+        isolation: Isolation = "strong",
+        timeout: float | None = None,
+    ) -> Result:
+        """The entities of many branches as one table, with the columns branch, id and the props.
+
+        Without `props`, it has all. Without `inherited`, it has only the values that each branch
+        has set itself: other cells are null, and rows with none are left out. Reading it raises
+        NotFound if a branch is deleted or rebased before the last row.
+        """
+        names = None if props is None else list(dict.fromkeys(_values.texts("the props", props)))
+        many = _query.Many(self._select(branches, where), at, isolation, timeout)
+        return many.scan(None if type is None else _values.text("the type", type), names, inherited)
 
     def rows(
         self,

@@ -1,5 +1,6 @@
 """Between pandas DataFrames and the API's frames. Only the calls that need pandas import this."""
 
+import re
 from collections.abc import Callable, Iterable, Iterator
 from functools import cached_property
 from itertools import pairwise
@@ -13,6 +14,7 @@ from branchgraph import _columns, _values
 from branchgraph._columns import Exists, Run
 from branchgraph._compare import Row
 from branchgraph._errors import InvalidArgument
+from branchgraph._transaction import link_edit
 from branchgraph.v1.compare_pb2 import DiffPage, EntityChange, LinkChange
 from branchgraph.v1.frames_pb2 import Column, Frame, ReadFrame
 
@@ -286,6 +288,42 @@ def pieces(
     props = [_Prop(name, runs, len(ids)) for name, runs in columns]
     row_bytes = np.fromiter(map(len, ids), np.intp, len(ids)) + sum(prop.bytes for prop in props)
     return _cut(ids, props, row_bytes)
+
+
+def link_pieces(table: Any) -> list[tuple[list[bytes], str]]:
+    """The encoded edits of each commit, with its first source. It checks all first."""
+    if not isinstance(table, pd.DataFrame):
+        raise _values.refusal("the frame", table, "a pandas DataFrame")
+    labels = names(table.columns)
+    if len(set(labels)) < len(labels) or not {"source", "type", "target"} <= set(labels):
+        raise InvalidArgument("a frame of links needs the columns source, type and target, and no name twice")
+    columns: dict[str, list[Any]] = {label: [None] * len(table) for label in [*labels, "key"]}
+    for position, label in enumerate(labels):
+        for rows, values in _columns.take_column(table, position):
+            for row, value in zip(rows.tolist(), values.tolist(), strict=True):
+                columns[label][row] = value
+    ends = [columns.pop(label) for label in _LINK_COLUMNS]
+    props = {_link_prop(label, labels): values for label, values in columns.items()}
+    edits: dict[tuple[str, ...], bytes] = {}  # The last of a name wins, as in one commit.
+    for row, (source, type, target, key) in enumerate(zip(*ends, strict=True)):
+        given = {name: values[row] for name, values in props.items() if values[row] is not None}
+        edit = link_edit(source, type, target, given, key)
+        edits[source, type, target, edit.link.key] = edit.SerializeToString()
+    cut: list[tuple[list[bytes], str]] = []
+    room = 0
+    for name, encoded in edits.items():
+        if room <= 0:
+            cut.append(([], name[0]))
+            room = _PIECE_BYTES
+        cut[-1][0].append(encoded)
+        room -= max(len(encoded), _PIECE_BYTES // _PIECE_ROWS)
+    return cut
+
+
+def _link_prop(label: str, labels: list[str]) -> str:
+    """The inverse of the naming in `Rows.links`: the longest such label is of the renamed prop."""
+    name = re.sub(r"^(props\.)+", "", label)
+    return name if name in _LINK_COLUMNS and f"props.{label}" not in labels else label
 
 
 def _ids(index: Iterable[Any]) -> list[str]:

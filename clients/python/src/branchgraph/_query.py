@@ -1,123 +1,33 @@
-"""Cypher queries, and their results."""
+"""Cypher queries, and the fetching of their results."""
 
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from itertools import count, islice
-from operator import length_hint
-from typing import TYPE_CHECKING, Any, Protocol
+from dataclasses import dataclass
+from functools import partial
+from itertools import islice
+from typing import TYPE_CHECKING, Any, TypeVar, cast
 
 from branchgraph import _changes, _data, _values
-from branchgraph._errors import Error, InvalidArgument, Unavailable
+from branchgraph._errors import InvalidArgument, NotFound, Unavailable
+from branchgraph._result import NEEDS_NEWER_NODES, Result as Result, Scan
+from branchgraph._spool import Page
 from branchgraph.v1.cluster_pb2 import Accepted
-from branchgraph.v1.query_pb2 import Query, QueryPage
+from branchgraph.v1.query_pb2 import PropScan, Query, QueryPage
 from branchgraph.v1.transactions_pb2 import Request
 
 if TYPE_CHECKING:
-    from branchgraph._branch import Branch
+    from branchgraph._branch import Branch, Isolation, When
     from branchgraph._transaction import Transaction
 
 Parameters = Mapping[str, Any]
 """Each value is None, a Value, or a list or dict of those. NumPy's numbers and arrays work too."""
 
-_Page = tuple[tuple[Any, ...], QueryPage]
-"""What goes in front of each row, and the rows."""
+R = TypeVar("R", bound=Result)
 
-_KEPT_BYTES_MAX = 8 << 20
 _BRANCHES_AT_ONCE = 16
 _NO_MEMORY = "other requests fill this node's memory"
-
-
-class _Source(Protocol):
-    def fetch(self) -> _Page | None:
-        """The next page, or None at the end."""
-
-    def close(self) -> None: ...
-
-
-class Result:
-    """The answer to a query. Iterating gives its rows as tuples, and fetches them as it goes.
-
-    Each iteration, and `frame`, starts at the first row. A result of over 8 MiB is not kept, and
-    so can be read only once. Use it from one thread at a time.
-    """
-
-    def __init__(
-        self, columns: Sequence[str], source: _Source, transaction: "Transaction | None"
-    ) -> None:
-        self.columns: list[str] = list(columns)
-        self._transaction = transaction
-        self._source = source
-        self._kept: list[_Page] = []
-        self._fetched = 0
-        self._bytes = 0
-        self._failure: Error | None = None
-
-    def __repr__(self) -> str:
-        return f"Result(columns={self.columns!r})"
-
-    def __enter__(self) -> "Result":
-        return self
-
-    def __exit__(self, *exception: object) -> None:
-        self.close()
-
-    def __iter__(self) -> Iterator[tuple[Any, ...]]:
-        for index in count():
-            page = self._page(index)
-            if page is None:
-                return
-            front, rows = page
-            data = iter(list(rows.values))
-            width = len(self.columns) - len(front)
-            while length_hint(data):
-                yield (*front, *_data.decode(data, width))
-
-    @property
-    def stamp(self) -> int | None:
-        """Of its transaction's commit, or else of its snapshot. None if it read many branches."""
-        transaction = self._transaction
-        if transaction is None:
-            return None
-        return transaction.stamp or transaction.snapshot
-
-    def frame(self) -> Any:
-        """All rows as a pandas DataFrame, with the dtypes of any other frame."""
-        from branchgraph import _frames
-
-        return _frames.of_result(self.columns, list(self))
-
-    def close(self) -> None:
-        """Lets the node drop the rows that have not been fetched."""
-        self._source.close()
-
-    def _page(self, index: int) -> _Page | None:
-        if index < len(self._kept):
-            return self._kept[index]
-        if index < self._fetched:
-            raise InvalidArgument("a result of over 8 MiB can be read only once; keep its rows")
-        page = self._fetch()
-        if page is not None:
-            self._fetched += 1
-            self._bytes += page[1].ByteSize()
-            self._kept.append(page)
-            if self._bytes > _KEPT_BYTES_MAX:
-                self._kept.clear()
-        return page
-
-    def _fetch(self) -> _Page | None:
-        """After any failure it fails again, so that part of a result never passes for all of it."""
-        if self._failure is not None:
-            raise self._failure
-        self._failure = InvalidArgument("the result was interrupted; run the query again")
-        try:
-            page = self._source.fetch()
-        except Error as error:
-            self._failure = error
-            raise
-        self._failure = None
-        return page
 
 
 class _Cursor:
@@ -129,15 +39,28 @@ class _Cursor:
         self._alone = first.last
         self._cursor = 0
         self._closed = False
+        self._stamps: Sequence[int] = ()
+        self.names: list[str] = []
         self.first = self._ask(first)
         self._ahead = deque([self.first])
 
-    def fetch(self) -> _Page | None:
+    def fetch(self) -> Page | None:
         if self._ahead:
             return (), self._ahead.popleft()
         if self._closed:
             raise InvalidArgument("the result has been closed")
         return ((), self._next()) if self._cursor else None
+
+    def await_rows(self) -> None:
+        """Long work gives empty pages meanwhile."""
+        while self._cursor and not (self._ahead[-1].batches or self._ahead[-1].values):
+            self._ahead[-1] = self._next()
+
+    def stamps(self) -> dict[str, int]:
+        transaction = self._transaction
+        if self.names:
+            return dict(zip(self.names, self._stamps, strict=False))
+        return {transaction._branch.name: transaction.stamp or transaction.snapshot}
 
     def fetch_all(self) -> None:
         while self._cursor:
@@ -161,6 +84,10 @@ class _Cursor:
         self._cursor = page.cursor
         if self._alone and not page.cursor and not wrote:
             self._transaction._conversation.ended()
+        query = request.query
+        if not page.knows_tables and (query.across or query.warnings_of or query.HasField("scan")):
+            raise InvalidArgument(NEEDS_NEWER_NODES)
+        self._stamps = page.stamps[:]
         if page.HasField("problem"):
             raise InvalidArgument(page.problem.message)
         if page.HasField("index_change"):
@@ -171,6 +98,7 @@ class _Cursor:
 
 def request(text: str, params: Parameters | None) -> Request:
     made = Request(query=Query(text=_values.text("the query", text), sends_index_changes=True))
+    made.query.columnar = True
     if params is not None and not isinstance(params, Mapping):
         raise _values.refusal("params", params, "a dict")
     for name, value in (params or {}).items():
@@ -179,9 +107,27 @@ def request(text: str, params: Parameters | None) -> Request:
     return made
 
 
+def warnings_of(query: Request) -> Request:
+    """Asks for the names that a query or scan reads in vain."""
+    made = Request(query=Query(warnings_of=query.query.text or "scan", columnar=True))
+    if query.query.HasField("scan"):
+        made.query.scan.CopyFrom(query.query.scan)
+    return made
+
+
 def within(transaction: "Transaction", query: Request, timeout: float | None) -> Result:
     cursor = _Cursor(transaction, query, timeout)
-    return Result(cursor.first.columns, cursor, transaction)
+    result = Result(cursor.first.columns, cursor, transaction)
+
+    def warn() -> Result:
+        # Only the transaction sees its edits, but a pass over the branch invites conflicts there.
+        if transaction._edit_count and transaction._state == "open":
+            return within(transaction, warnings_of(query), timeout)
+        at = transaction.stamp or transaction.snapshot
+        return transaction._branch._query(warnings_of(query), at, "strong", timeout)
+
+    result._warn = warn
+    return result
 
 
 def alone(transaction: "Transaction", query: Request, timeout: float | None) -> Result:
@@ -190,6 +136,7 @@ def alone(transaction: "Transaction", query: Request, timeout: float | None) -> 
     try:
         cursor = _Cursor(transaction, query, timeout)
         if not cursor.first.edits:
+            cursor.await_rows()
             return Result(cursor.first.columns, cursor, transaction)
         cursor.fetch_all()
     except BaseException:
@@ -202,8 +149,17 @@ def alone(transaction: "Transaction", query: Request, timeout: float | None) -> 
 class _Across:
     """The pages of one query on many branches. It begins on a few of them ahead of its reader."""
 
-    def __init__(self, branches: Sequence["Branch"], run: Callable[["Branch"], Result]) -> None:
+    def __init__(
+        self,
+        branches: Sequence["Branch"],
+        run: Callable[["Branch"], Result],
+        finish: Callable[[], None] = lambda: None,
+    ) -> None:
+        if not branches:
+            raise InvalidArgument("give at least one branch")
         self._run = run
+        self._finish = finish
+        self._stamps: dict[str, int] = {}
         self._left = deque(branches)
         self._at_once = _BRANCHES_AT_ONCE
         self._begun: deque[tuple[str, Result]] = deque()
@@ -211,7 +167,7 @@ class _Across:
         self._begin_more()
         self.columns = ["branch", *self._begun[0][1].columns]
 
-    def fetch(self) -> _Page | None:
+    def fetch(self) -> Page | None:
         if self._closed:
             raise InvalidArgument("the result has been closed")
         while self._begun:
@@ -219,10 +175,15 @@ class _Across:
             page = result._fetch()
             if page is not None:
                 return (name,), page[1]
+            self._stamps[name] = result.stamp or 0
             self._begun.popleft()
             if not self._begun:
                 self._begin_more()
+        self._finish()
         return None
+
+    def stamps(self) -> dict[str, int]:
+        return dict(self._stamps)
 
     def close(self) -> None:
         self._closed = bool(self._begun)
@@ -250,7 +211,58 @@ class _Across:
 
 
 def across(branches: Sequence["Branch"], run: Callable[["Branch"], Result]) -> Result:
-    if not branches:
-        raise InvalidArgument("give at least one branch")
     source = _Across(branches, run)
     return Result(source.columns, source, None)
+
+
+@dataclass(frozen=True)
+class Many:
+    """Some branches, and how to read them."""
+
+    branches: Sequence["Branch"]
+    at: "When | None"
+    isolation: "Isolation"
+    timeout: float | None
+
+    def each(self, query: Request) -> Result:
+        return self._warning(across(self.branches, partial(self._on, query)), query)
+
+    def together(self, query: Request) -> Result:
+        return self._warning(self._together(query), query)
+
+    def scan(self, type: str | None, props: list[str] | None, inherited: bool) -> Scan:
+        wanted = PropScan(type=type, only_props=props is not None, props=props, own=not inherited)
+        query = Request(query=Query(scan=wanted))
+        source = _Across(self.branches, partial(self._on, query), self._require_unchanged)
+        return self._warning(Scan(props, source), query)
+
+    def _on(self, query: Request, branch: "Branch") -> Result:
+        return branch._query(query, self.at, self.isolation, self.timeout)
+
+    def _together(self, query: Request) -> Result:
+        if not self.branches:
+            raise InvalidArgument("give at least one branch")
+        joint = Request(query=query.query)
+        for branch in self.branches:
+            route = branch._route
+            joint.query.across.add(
+                branch=route.branch,
+                generation=route.generation,
+                at=branch._stamp(self.at),
+                own_last=route.own_last,
+            )
+        result = self.branches[0]._query(joint, None, self.isolation, self.timeout)
+        cast(_Cursor, result._source).names = [branch.name for branch in self.branches]
+        result._transaction = None
+        return result
+
+    def _warning(self, result: R, query: Request) -> R:
+        result._warn = lambda: self._together(warnings_of(query))
+        return result
+
+    def _require_unchanged(self) -> None:
+        """Those that were read first may have gone since."""
+        present = {branch._ref for branch in self.branches[0]._database.branches()}
+        for branch in self.branches:
+            if branch._ref not in present:
+                raise NotFound(f"branch {branch.name!r} was deleted or rebased during the scan")

@@ -375,11 +375,14 @@ class Transaction:
         key: str | None = None,
     ) -> str:
         """Adds a link and returns its key. Linking the same key again replaces the link's props."""
-        # The letter tells it from the hashes that imports once used for keys.
-        link = _link(source, type, target, "k" + secrets.token_hex(8)[1:] if key is None else key)
-        encode_props(props, link.props)
-        self._edit(source, Edit(link=link))
-        return link.key
+        edit = link_edit(source, type, target, props, key)
+        self._edit(source, edit)
+        return edit.link.key
+
+    def _add_links(self, edits: list[bytes], first_source: str) -> None:
+        size = sum(map(len, edits)) - len(edits) * _FRAMING_BYTES
+        self._buffer(first_source, list(map(_as_edit, edits)), len(edits), size)
+        self._conversation.is_bulk |= len(edits) >= _BULK_ROWS
 
     def unlink(self, source: str, type: str, target: str, key: str) -> None:
         """Removes a link. One that is not there is no error."""
@@ -602,6 +605,13 @@ def _entity(
 def _fill(change: SetProps, id: str, props: Props) -> None:
     change.id = text("an id", id)
     encode_props(props, change.props)
+
+
+def link_edit(source: str, type: str, target: str, props: Props | None, key: str | None) -> Edit:
+    # The letter tells it from the hashes that imports once used for keys.
+    link = _link(source, type, target, "k" + secrets.token_hex(8)[1:] if key is None else key)
+    encode_props(props, link.props)
+    return Edit(link=link)
 
 
 def _link(source: str, type: str, target: str, key: str) -> graph_pb2.Link:

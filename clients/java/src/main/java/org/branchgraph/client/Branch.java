@@ -1,5 +1,6 @@
 package org.branchgraph.client;
 
+import org.branchgraph.api.QueryBranch;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -149,7 +150,7 @@ public final class Branch {
     Isolation isolation = Objects.requireNonNullElse(query.isolation, Isolation.STRONG);
     long at = query.when == null ? 0 : stampOf(query.when);
     // A reader at a steady stamp meets no conflict. A writer that has met one must move on.
-    return new Runner(
+    QueryResult result = new Runner(
             lessons ->
                 begin(
                     level(isolation)
@@ -160,6 +161,17 @@ public final class Branch {
             database.config().timeout().toNanos(),
             false)
         .retrying(transaction -> QueryCursor.alone(transaction, query));
+    return result.warningBy(() -> query(query.warnings().at(result.stamp())));
+  }
+
+  /** For a query across branches. */
+  QueryBranch member(@Nullable String when) {
+    return QueryBranch.newBuilder()
+        .setBranch(route.branch.id())
+        .setGeneration(route.branch.generation())
+        .setOwnLast(route.ownLast())
+        .setAt(when == null ? 0 : stampOf(when))
+        .build();
   }
 
   public QueryResult query(String text, Map<String, ? extends @Nullable Object> parameters) {

@@ -1,5 +1,8 @@
 package org.branchgraph.client;
 
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.AbstractIterator;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,6 +27,8 @@ final class BranchesQuery extends AbstractIterator<List<@Nullable Object>> {
   private record Begun(String branch, QueryResult result, Iterator<List<@Nullable Object>> rows) {}
 
   private final Query query;
+  private final List<Branch> all;
+  private final Map<String, Long> stamps = new LinkedHashMap<>();
   private final Deque<Branch> left;
   private final Deque<Begun> begun = new ArrayDeque<>();
   private int atOnce = AT_ONCE;
@@ -31,6 +36,7 @@ final class BranchesQuery extends AbstractIterator<List<@Nullable Object>> {
 
   private BranchesQuery(List<Branch> branches, Query query) {
     this.query = query.readOnly();
+    all = branches;
     left = new ArrayDeque<>(branches);
   }
 
@@ -53,11 +59,17 @@ final class BranchesQuery extends AbstractIterator<List<@Nullable Object>> {
   }
 
   static QueryResult run(List<Branch> branches, Query query) {
+    Branch first = branches.get(0);
+    QueryResult result = query.across && !query.request.hasScan() ? first.query(query.on(branches)) : each(branches, query);
+    return result.warningBy(() -> first.query(query.warnings().on(branches)));
+  }
+
+  private static QueryResult each(List<Branch> branches, Query query) {
     var rows = new BranchesQuery(branches, query);
     rows.beginMore();
     List<String> columns = new ArrayList<>(List.of("branch"));
     columns.addAll(rows.begun.getFirst().result().columns());
-    return new QueryResult(columns, () -> 0, rows, rows::close);
+    return new QueryResult(columns, () -> 0, () -> Collections.unmodifiableMap(rows.stamps), rows, rows::close);
   }
 
   /** A branch whose name looks like a glob is meant alone. */
@@ -80,10 +92,14 @@ final class BranchesQuery extends AbstractIterator<List<@Nullable Object>> {
     }
     while (begun.isEmpty() || !begun.getFirst().rows().hasNext()) {
       if (!begun.isEmpty()) {
-        begun.remove();
+        Begun ended = begun.remove();
+        stamps.put(ended.branch(), ended.result().stamp());
       } else if (!left.isEmpty()) {
         beginMore();
       } else {
+        if (query.request.hasScan()) {
+          requireUnchanged();
+        }
         return endOfData();
       }
     }
@@ -91,6 +107,16 @@ final class BranchesQuery extends AbstractIterator<List<@Nullable Object>> {
     row.add(begun.getFirst().branch());
     row.addAll(begun.getFirst().rows().next());
     return Collections.unmodifiableList(row);
+  }
+
+  /** Those that were read first may have gone since. */
+  private void requireUnchanged() {
+    Set<String> present = new HashSet<>(Lists.transform(all.get(0).database().branches(), Branch::ref));
+    for (Branch branch : all) {
+      if (!present.contains(branch.ref())) {
+        throw new NotFoundException("branch '" + branch.name() + "' was deleted or rebased during the scan");
+      }
+    }
   }
 
   private void beginMore() {

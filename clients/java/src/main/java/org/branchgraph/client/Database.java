@@ -247,7 +247,8 @@ public final class Database implements AutoCloseable {
 
   /**
    * Runs a Cypher query that only reads on each of many branches. The first column is {@code
-   * branch}. The rows of one branch come together, and from one snapshot.
+   * branch}. The rows of one branch come together, and from one snapshot. But see {@link
+   * Query#across}. That and a {@link Query#scan} throw if a branch is deleted or rebased meanwhile.
    *
    * @param branches names, globs or {@linkplain Branch#ref refs}
    */

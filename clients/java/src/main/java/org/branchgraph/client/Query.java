@@ -1,5 +1,7 @@
 package org.branchgraph.client;
 
+import java.util.List;
+import org.branchgraph.api.PropScan;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.Map;
@@ -16,12 +18,22 @@ public final class Query {
   final @Nullable Isolation isolation;
   final @Nullable String when;
   final @Nullable Duration timeout;
+  final boolean across;
+
+  /** Of the branches in the request. */
+  final List<String> names;
 
   private Query(
       org.branchgraph.api.Query request,
       @Nullable Isolation isolation,
       @Nullable String when,
-      @Nullable Duration timeout) {
+      @Nullable Duration timeout, boolean across) {
+    this(request, isolation, when, timeout, across, List.of());
+  }
+
+  private Query(org.branchgraph.api.Query request, @Nullable Isolation isolation, @Nullable String when, @Nullable Duration timeout, boolean across, List<String> names) {
+    this.names = names;
+    this.across = across;
     this.request = request;
     this.isolation = isolation;
     this.when = when;
@@ -41,17 +53,17 @@ public final class Query {
       request.addParameterNames(Values.text("a parameter's name", parameter.getKey()));
       request.addAllParameters(QueryValues.encode(parameter.getKey(), parameter.getValue()));
     }
-    return new Query(request.setSendsIndexChanges(true).build(), null, null, null);
+    return new Query(request.setSendsIndexChanges(true).build(), null, null, null, false);
   }
 
   /** For a query that is a transaction by itself, which is otherwise strong. */
   public Query isolation(Isolation level) {
-    return new Query(request, level, when, timeout);
+    return new Query(request, level, when, timeout, across);
   }
 
   /** Reads the past: a stamp, a tag or a time, as {@link Branch#stampOf(String)} takes them. */
   public Query at(String stampTagOrTime) {
-    return new Query(request, isolation, stampTagOrTime, timeout);
+    return new Query(request, isolation, stampTagOrTime, timeout, across);
   }
 
   public Query at(long stamp) {
@@ -63,11 +75,52 @@ public final class Query {
     if (each.isNegative() || each.isZero()) {
       throw new InvalidArgumentException("the timeout is " + each + "; give more than zero");
     }
-    return new Query(request, isolation, when, Comparators.min(each, TIMEOUT_MAX));
+    return new Query(request, isolation, when, Comparators.min(each, TIMEOUT_MAX), across);
+  }
+
+  /**
+   * For {@link Database#query}: aggregates, DISTINCT, ORDER BY and LIMIT take the rows of all
+   * branches together, and {@code branch()} names that of a row.
+   */
+  public Query across() {
+    return new Query(request, isolation, when, timeout, true);
+  }
+
+  /**
+   * Lists entities, with the columns {@code id} and then these props, which is far faster than a
+   * query for the same.
+   *
+   * @param type null for all
+   * @param inherited if not, it has only the values that the branch has set itself: other cells
+   *     are null, and rows with none are left out
+   */
+  public static Query scan(@Nullable String type, List<String> props, boolean inherited) {
+    var scan = PropScan.newBuilder().setOnlyProps(true).setOwn(!inherited);
+    props.forEach(prop -> scan.addProps(Values.text("a prop's name", prop)));
+    if (type != null) {
+      scan.setType(Values.text("the type", type));
+    }
+    return new Query(org.branchgraph.api.Query.newBuilder().setScan(scan).build(), null, null, null, false);
+  }
+
+  /** The query whose rows are this one's warnings. */
+  Query warnings() {
+    var asked = org.branchgraph.api.Query.newBuilder();
+    if (request.hasScan()) {
+      asked.setScan(request.getScan());
+    }
+    return new Query(asked.setWarningsOf(request.hasScan() ? "scan" : request.getText()).build(), isolation, when, timeout, false);
+  }
+
+  /** The query that one node runs on all these branches. */
+  Query on(List<Branch> branches) {
+    var asked = request.toBuilder();
+    branches.forEach(branch -> asked.addAcross(branch.member(when)));
+    return new Query(asked.build(), isolation, null, timeout, false, branches.stream().map(Branch::name).toList());
   }
 
   /** Has the query refused if it has a clause that writes. */
   public Query readOnly() {
-    return new Query(request.toBuilder().setReadOnly(true).build(), isolation, when, timeout);
+    return new Query(request.toBuilder().setReadOnly(true).build(), isolation, when, timeout, across);
   }
 }

@@ -1,5 +1,8 @@
 package org.branchgraph.client;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import com.google.common.collect.Streams;
 import com.google.common.collect.AbstractIterator;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -23,7 +26,8 @@ final class QueryCursor extends AbstractIterator<List<@Nullable Object>> {
   private final boolean alone;
   private final QueryPage first;
   private final Deque<QueryPage> fetched = new ArrayDeque<>();
-  private Iterator<Datum> data = Collections.emptyIterator();
+  private Iterator<List<@Nullable Object>> rows = Collections.emptyIterator();
+  private List<Long> stamps = List.of();
   private long cursor;
   private boolean cutShort;
 
@@ -39,7 +43,9 @@ final class QueryCursor extends AbstractIterator<List<@Nullable Object>> {
       throw new InvalidArgumentException(
           "a query in a transaction has that one's isolation and snapshot; give neither");
     }
-    return new QueryCursor(transaction, query, false).result(transaction.snapshotOnDemand());
+    return new QueryCursor(transaction, query, false)
+        .result(transaction.snapshotOnDemand())
+        .warningBy(() -> within(transaction, query.warnings()));
   }
 
   /** Runs the query as all of the transaction. One that writes has committed on return. */
@@ -47,6 +53,7 @@ final class QueryCursor extends AbstractIterator<List<@Nullable Object>> {
     try {
       var rows = new QueryCursor(transaction, query, true);
       if (rows.first.getEdits() == 0) {
+        rows.awaitRows();
         return rows.result(transaction.snapshotOnDemand());
       }
       while (rows.cursor != 0) {
@@ -60,15 +67,29 @@ final class QueryCursor extends AbstractIterator<List<@Nullable Object>> {
     }
   }
 
+  /** Long work gives empty pages meanwhile. */
+  private void awaitRows() {
+    while (cursor != 0 && fetched.getLast().getValuesCount() + fetched.getLast().getBatchesCount() == 0) {
+      fetched.clear();
+      fetch(rest());
+    }
+  }
+
   private QueryResult result(LongSupplier stamp) {
-    return new QueryResult(first.getColumnsList(), stamp, this, this::close);
+    return new QueryResult(first.getColumnsList(), query.names.isEmpty() ? stamp : () -> 0, this::stamps, this, this::close);
+  }
+
+  private Map<String, Long> stamps() {
+    Map<String, Long> byName = new LinkedHashMap<>();
+    Streams.forEachPair(query.names.stream(), stamps.stream(), byName::put);
+    return byName;
   }
 
   @Override
   protected @Nullable List<@Nullable Object> computeNext() {
-    while (!data.hasNext()) {
+    while (!rows.hasNext()) {
       if (!fetched.isEmpty()) {
-        data = fetched.remove().getValuesList().iterator();
+        rows = QueryValues.rows(fetched.remove(), first.getColumnsCount());
       } else if (cutShort) {
         throw new InvalidArgumentException("the result has been closed");
       } else if (cursor == 0) {
@@ -77,7 +98,7 @@ final class QueryCursor extends AbstractIterator<List<@Nullable Object>> {
         fetch(rest());
       }
     }
-    return QueryValues.decode(data, first.getColumnsCount());
+    return rows.next();
   }
 
   private void close() {
@@ -101,7 +122,10 @@ final class QueryCursor extends AbstractIterator<List<@Nullable Object>> {
     var request = Request.newBuilder().setQuery(asked).setLast(alone);
     QueryPage page = Futures.await(() -> transaction.ask(request, query.timeout));
     cursor = page.getCursor();
-    if (page.hasProblem()) {
+    stamps = page.getStampsList();
+    if (!page.getKnowsTables() && (asked.getAcrossCount() > 0 || asked.hasScan() || !asked.getWarningsOf().isEmpty())) {
+      throw new InvalidArgumentException("this needs nodes of release 0.6.0 or later; finish upgrading them");
+    } else if (page.hasProblem()) {
       throw new InvalidArgumentException(page.getProblem().getMessage());
     }
     if (page.hasIndexChange()) {

@@ -1,5 +1,8 @@
 package org.branchgraph.client;
 
+import java.util.Map;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Spliterator;
@@ -19,15 +22,19 @@ public final class QueryResult implements AutoCloseable, Iterable<List<@Nullable
   private final LongSupplier stamp;
   private final Iterator<List<@Nullable Object>> rows;
   private final Runnable closing;
+  private final Supplier<Map<String, Long>> stamps;
+  private Supplier<List<String>> warnings = List::of;
   private boolean taken;
 
   QueryResult(
       List<String> columns,
       LongSupplier stamp,
+      Supplier<Map<String, Long>> stamps,
       Iterator<List<@Nullable Object>> rows,
       Runnable closing) {
     this.columns = List.copyOf(columns);
     this.stamp = stamp;
+    this.stamps = stamps;
     this.rows = rows;
     this.closing = closing;
   }
@@ -42,6 +49,24 @@ public final class QueryResult implements AutoCloseable, Iterable<List<@Nullable
    */
   public long stamp() {
     return stamp.getAsLong();
+  }
+
+  /** If it read many branches: once its last row has been read, the snapshot of each by name. */
+  public Map<String, Long> stamps() {
+    return stamps.get();
+  }
+
+  /**
+   * One for each label, link type or prop that the query reads, and no branch of it has. They are
+   * looked for when first asked, which for a missing name reads the whole branch.
+   */
+  public List<String> warnings() {
+    return warnings.get();
+  }
+
+  QueryResult warningBy(Supplier<QueryResult> asking) {
+    warnings = Suppliers.memoize(() -> asking.get().rows().map(row -> String.valueOf(row.get(0))).toList());
+    return this;
   }
 
   @Override

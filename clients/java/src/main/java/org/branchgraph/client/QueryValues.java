@@ -1,5 +1,16 @@
 package org.branchgraph.client;
 
+import java.nio.IntBuffer;
+import java.nio.LongBuffer;
+import com.google.common.collect.AbstractIterator;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import com.google.protobuf.ByteString;
+import org.branchgraph.api.CellBatch;
+import org.branchgraph.api.Cells;
+import java.util.stream.IntStream;
+import com.google.common.collect.Iterators;
+import org.branchgraph.api.QueryPage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -57,8 +68,60 @@ final class QueryValues {
     };
   }
 
+  static Iterator<List<@Nullable Object>> rows(QueryPage page, int width) {
+    if (page.getBatchesCount() > 0) {
+      return Iterators.concat(Iterators.transform(page.getBatchesList().iterator(), QueryValues::rows));
+    }
+    Iterator<Datum> data = page.getValuesList().iterator();
+    return new AbstractIterator<>() {
+      @Override
+      protected @Nullable List<@Nullable Object> computeNext() {
+        return data.hasNext() ? decode(data, width) : endOfData();
+      }
+    };
+  }
+
+  private static Iterator<List<@Nullable Object>> rows(CellBatch batch) {
+    List<List<@Nullable Object>> columns = batch.getColumnsList().stream().map(QueryValues::values).toList();
+    return IntStream.range(0, columns.get(0).size())
+        .mapToObj(
+            row -> {
+              List<@Nullable Object> values = new ArrayList<>(columns.size());
+              columns.forEach(column -> values.add(column.get(row)));
+              return Collections.unmodifiableList(values);
+            })
+        .iterator();
+  }
+
+  private static List<@Nullable Object> values(Cells cells) {
+    LongBuffer numbers = little(cells.getNumbers()).asLongBuffer();
+    IntBuffer offsets = little(cells.getOffsets()).asIntBuffer();
+    IntBuffer itemOffsets = little(cells.getItemOffsets()).asIntBuffer();
+    List<@Nullable Object> items = cells.hasItems() ? values(cells.getItems()) : new ArrayList<>();
+    Iterator<Datum> others = cells.getOthersList().iterator();
+    List<@Nullable Object> values = new ArrayList<>(cells.getKinds().size());
+    for (int row = 0; row < cells.getKinds().size(); row++) {
+      values.add(
+          switch (cells.getKinds().byteAt(row)) {
+            case Cells.Kind.FLAG_VALUE -> numbers.get(row) != 0;
+            case Cells.Kind.INTEGER_VALUE -> Long.valueOf(numbers.get(row));
+            case Cells.Kind.REAL_VALUE -> Double.valueOf(Double.longBitsToDouble(numbers.get(row)));
+            case Cells.Kind.TEXT_VALUE -> cells.getData().substring(offsets.get(row), offsets.get(row + 1)).toStringUtf8();
+            case Cells.Kind.DATA_VALUE -> cells.getData().substring(offsets.get(row), offsets.get(row + 1));
+            case Cells.Kind.LIST_VALUE -> items.subList(itemOffsets.get(row), itemOffsets.get(row + 1));
+            case Cells.Kind.OTHER_VALUE -> decode(others);
+            default -> null;
+          });
+    }
+    return Collections.unmodifiableList(values);
+  }
+
+  private static ByteBuffer little(ByteString bytes) {
+    return bytes.asReadOnlyByteBuffer().slice().order(ByteOrder.LITTLE_ENDIAN);
+  }
+
   /** Takes the data of so many values. */
-  static List<@Nullable Object> decode(Iterator<Datum> data, int count) {
+  private static List<@Nullable Object> decode(Iterator<Datum> data, int count) {
     List<@Nullable Object> values = new ArrayList<>(count);
     while (values.size() < count) {
       values.add(decode(data));
