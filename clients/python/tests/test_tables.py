@@ -129,7 +129,8 @@ def test_a_type_may_first_show_in_a_late_batch(
 ) -> None:
     monkeypatch.setattr(_spool, "_MEMORY_BYTES_MAX", 1 << 20)
     text = """UNWIND range(1, 100000) AS i
-        RETURN CASE i WHEN 100000 THEN 'last' END AS a, CASE i WHEN 100000 THEN 0.5 ELSE i END AS b"""
+        RETURN CASE i WHEN 100000 THEN 'last' END AS a,
+            CASE i WHEN 100000 THEN 0.5 ELSE i END AS b"""
     result = branch.query(text)
     table = pa.table(result)
     assert table["a"].num_chunks > 2
@@ -153,7 +154,9 @@ def test_aggregates_run_across_branches(db: Database, forks: list[Branch]) -> No
         zip(names, [49.0, 98.0, 147.0, -1.0], strict=True)
     )
     assert across("MATCH (r:Reach) WITH branch() AS b, max(r.peak) AS m RETURN max(m)") == [(147,)]
-    [(name, reach)] = across("MATCH (r:Reach) WITH r ORDER BY r.peak DESC LIMIT 1 RETURN branch(), r")
+    [(name, reach)] = across(
+        "MATCH (r:Reach) WITH r ORDER BY r.peak DESC LIMIT 1 RETURN branch(), r"
+    )
     assert (name, reach.id, reach.props) == (names[2], "r49", {"km": 49, "peak": 147.0})
     assert across("RETURN collect(branch())") == [(names,)]
     assert list(forks[0].query("RETURN branch()")) == [(names[0],)]
@@ -258,7 +261,9 @@ def test_links_are_written_as_they_were_read(branch: Branch) -> None:
         tx.link("b", "feeds", "a", {"km": 2, "type": "canal", "days": [1, 2]}, key="1")
         tx.link("b", "feeds", "a", {"share": 0.5}, key="2")
     copy.write_links(branch.run(lambda tx: tx.links_frame()))
-    assert copy.run(lambda tx: list(tx.links_from("b"))) == branch.run(lambda tx: list(tx.links_from("b")))
+    assert copy.run(lambda tx: list(tx.links_from("b"))) == branch.run(
+        lambda tx: list(tx.links_from("b"))
+    )
 
     copy.write_links(pd.DataFrame({"source": "a", "type": "near", "target": ["b"] * 5000}))
     assert list(copy.query("MATCH ()-[l:near]->() RETURN count(l)")) == [(5000,)]

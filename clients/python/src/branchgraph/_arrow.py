@@ -160,4 +160,8 @@ def _plain(value: Any) -> Any:
     if isinstance(value, bytes):
         return _spelt(value)
     names = (field.name for field in dataclasses.fields(value))
-    return {name: getattr(value, name) for name in names if name not in ("content", "content_size") and getattr(value, name) is not None}
+    return {
+        name: getattr(value, name)
+        for name in names
+        if name not in ("content", "content_size") and getattr(value, name) is not None
+    }

@@ -216,7 +216,9 @@ class Branch:
             if begin.retries > _IMMEDIATE_RETRIES:
                 backoff(begin.retries - _IMMEDIATE_RETRIES - 1)
 
-    def write_frame(self, frame: Any, *, type: str | None = None, message: str | None = None) -> int | None:
+    def write_frame(
+        self, frame: Any, *, type: str | None = None, message: str | None = None
+    ) -> int | None:
         """Sets each row's props, as `Transaction.set_frame` does, in as many commits as it takes.
 
         With `type`, the entities that are missing are created with it, and kept.

@@ -296,7 +296,9 @@ def link_pieces(table: Any) -> list[tuple[list[bytes], str]]:
         raise _values.refusal("the frame", table, "a pandas DataFrame")
     labels = names(table.columns)
     if len(set(labels)) < len(labels) or not {"source", "type", "target"} <= set(labels):
-        raise InvalidArgument("a frame of links needs the columns source, type and target, and no name twice")
+        raise InvalidArgument(
+            "a frame of links needs the columns source, type and target, and no name twice"
+        )
     columns: dict[str, list[Any]] = {label: [None] * len(table) for label in [*labels, "key"]}
     for position, label in enumerate(labels):
         for rows, values in _columns.take_column(table, position):

@@ -11,7 +11,8 @@ from typing import TYPE_CHECKING, Any, TypeVar, cast
 
 from branchgraph import _changes, _data, _values
 from branchgraph._errors import InvalidArgument, NotFound, Unavailable
-from branchgraph._result import NEEDS_NEWER_NODES, Result as Result, Scan
+from branchgraph._result import NEEDS_NEWER_NODES, Scan
+from branchgraph._result import Result as Result
 from branchgraph._spool import Page
 from branchgraph.v1.cluster_pb2 import Accepted
 from branchgraph.v1.query_pb2 import PropScan, Query, QueryPage

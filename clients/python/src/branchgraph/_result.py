@@ -174,7 +174,9 @@ class Result:
         return page
 
     def _keep(self, page: Page) -> None:
-        self._failure = InvalidArgument("a page of the result could not be kept; run the query again")
+        self._failure = InvalidArgument(
+            "a page of the result could not be kept; run the query again"
+        )
         if self._kept is None and self._keeps_all:
             self._kept = Spool()
         if self._kept is not None:

@@ -1,6 +1,5 @@
 package org.branchgraph.client;
 
-import org.branchgraph.api.QueryBranch;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -34,6 +33,7 @@ import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.PrepareRequest;
 import org.branchgraph.api.PrepareState;
+import org.branchgraph.api.QueryBranch;
 import org.branchgraph.api.Revision;
 import org.branchgraph.api.Revisions;
 import org.branchgraph.api.Selection;
@@ -150,17 +150,18 @@ public final class Branch {
     Isolation isolation = Objects.requireNonNullElse(query.isolation, Isolation.STRONG);
     long at = query.when == null ? 0 : stampOf(query.when);
     // A reader at a steady stamp meets no conflict. A writer that has met one must move on.
-    QueryResult result = new Runner(
-            lessons ->
-                begin(
-                    level(isolation)
-                        .setAt(at)
-                        .mergeFrom(lessons)
-                        .setSteady(lessons.getRetries() == 0),
-                    true),
-            database.config().timeout().toNanos(),
-            false)
-        .retrying(transaction -> QueryCursor.alone(transaction, query));
+    QueryResult result =
+        new Runner(
+                lessons ->
+                    begin(
+                        level(isolation)
+                            .setAt(at)
+                            .mergeFrom(lessons)
+                            .setSteady(lessons.getRetries() == 0),
+                        true),
+                database.config().timeout().toNanos(),
+                false)
+            .retrying(transaction -> QueryCursor.alone(transaction, query));
     return result.warningBy(() -> query(query.warnings().at(result.stamp())));
   }
 

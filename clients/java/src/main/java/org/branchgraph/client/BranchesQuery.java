@@ -1,15 +1,15 @@
 package org.branchgraph.client;
 
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import com.google.common.collect.Lists;
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +60,10 @@ final class BranchesQuery extends AbstractIterator<List<@Nullable Object>> {
 
   static QueryResult run(List<Branch> branches, Query query) {
     Branch first = branches.get(0);
-    QueryResult result = query.across && !query.request.hasScan() ? first.query(query.on(branches)) : each(branches, query);
+    QueryResult result =
+        query.across && !query.request.hasScan()
+            ? first.query(query.on(branches))
+            : each(branches, query);
     return result.warningBy(() -> first.query(query.warnings().on(branches)));
   }
 
@@ -69,7 +72,8 @@ final class BranchesQuery extends AbstractIterator<List<@Nullable Object>> {
     rows.beginMore();
     List<String> columns = new ArrayList<>(List.of("branch"));
     columns.addAll(rows.begun.getFirst().result().columns());
-    return new QueryResult(columns, () -> 0, () -> Collections.unmodifiableMap(rows.stamps), rows, rows::close);
+    return new QueryResult(
+        columns, () -> 0, () -> Collections.unmodifiableMap(rows.stamps), rows, rows::close);
   }
 
   /** A branch whose name looks like a glob is meant alone. */
@@ -111,10 +115,12 @@ final class BranchesQuery extends AbstractIterator<List<@Nullable Object>> {
 
   /** Those that were read first may have gone since. */
   private void requireUnchanged() {
-    Set<String> present = new HashSet<>(Lists.transform(all.get(0).database().branches(), Branch::ref));
+    Set<String> present =
+        new HashSet<>(Lists.transform(all.get(0).database().branches(), Branch::ref));
     for (Branch branch : all) {
       if (!present.contains(branch.ref())) {
-        throw new NotFoundException("branch '" + branch.name() + "' was deleted or rebased during the scan");
+        throw new NotFoundException(
+            "branch '" + branch.name() + "' was deleted or rebased during the scan");
       }
     }
   }

@@ -1,10 +1,10 @@
 package org.branchgraph.client;
 
-import java.util.List;
-import org.branchgraph.api.PropScan;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import org.branchgraph.api.PropScan;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +27,18 @@ public final class Query {
       org.branchgraph.api.Query request,
       @Nullable Isolation isolation,
       @Nullable String when,
-      @Nullable Duration timeout, boolean across) {
+      @Nullable Duration timeout,
+      boolean across) {
     this(request, isolation, when, timeout, across, List.of());
   }
 
-  private Query(org.branchgraph.api.Query request, @Nullable Isolation isolation, @Nullable String when, @Nullable Duration timeout, boolean across, List<String> names) {
+  private Query(
+      org.branchgraph.api.Query request,
+      @Nullable Isolation isolation,
+      @Nullable String when,
+      @Nullable Duration timeout,
+      boolean across,
+      List<String> names) {
     this.names = names;
     this.across = across;
     this.request = request;
@@ -91,8 +98,8 @@ public final class Query {
    * query for the same.
    *
    * @param type null for all
-   * @param inherited if not, it has only the values that the branch has set itself: other cells
-   *     are null, and rows with none are left out
+   * @param inherited if not, it has only the values that the branch has set itself: other cells are
+   *     null, and rows with none are left out
    */
   public static Query scan(@Nullable String type, List<String> props, boolean inherited) {
     var scan = PropScan.newBuilder().setOnlyProps(true).setOwn(!inherited);
@@ -100,7 +107,8 @@ public final class Query {
     if (type != null) {
       scan.setType(Values.text("the type", type));
     }
-    return new Query(org.branchgraph.api.Query.newBuilder().setScan(scan).build(), null, null, null, false);
+    return new Query(
+        org.branchgraph.api.Query.newBuilder().setScan(scan).build(), null, null, null, false);
   }
 
   /** The query whose rows are this one's warnings. */
@@ -109,18 +117,30 @@ public final class Query {
     if (request.hasScan()) {
       asked.setScan(request.getScan());
     }
-    return new Query(asked.setWarningsOf(request.hasScan() ? "scan" : request.getText()).build(), isolation, when, timeout, false);
+    return new Query(
+        asked.setWarningsOf(request.hasScan() ? "scan" : request.getText()).build(),
+        isolation,
+        when,
+        timeout,
+        false);
   }
 
   /** The query that one node runs on all these branches. */
   Query on(List<Branch> branches) {
     var asked = request.toBuilder();
     branches.forEach(branch -> asked.addAcross(branch.member(when)));
-    return new Query(asked.build(), isolation, null, timeout, false, branches.stream().map(Branch::name).toList());
+    return new Query(
+        asked.build(),
+        isolation,
+        null,
+        timeout,
+        false,
+        branches.stream().map(Branch::name).toList());
   }
 
   /** Has the query refused if it has a clause that writes. */
   public Query readOnly() {
-    return new Query(request.toBuilder().setReadOnly(true).build(), isolation, when, timeout, across);
+    return new Query(
+        request.toBuilder().setReadOnly(true).build(), isolation, when, timeout, across);
   }
 }

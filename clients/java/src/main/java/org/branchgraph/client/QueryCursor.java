@@ -1,16 +1,15 @@
 package org.branchgraph.client;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import com.google.common.collect.Streams;
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Streams;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
-import org.branchgraph.api.Datum;
 import org.branchgraph.api.IndexesGrpc;
 import org.branchgraph.api.QueryPage;
 import org.branchgraph.api.Request;
@@ -69,14 +68,20 @@ final class QueryCursor extends AbstractIterator<List<@Nullable Object>> {
 
   /** Long work gives empty pages meanwhile. */
   private void awaitRows() {
-    while (cursor != 0 && fetched.getLast().getValuesCount() + fetched.getLast().getBatchesCount() == 0) {
+    while (cursor != 0
+        && fetched.getLast().getValuesCount() + fetched.getLast().getBatchesCount() == 0) {
       fetched.clear();
       fetch(rest());
     }
   }
 
   private QueryResult result(LongSupplier stamp) {
-    return new QueryResult(first.getColumnsList(), query.names.isEmpty() ? stamp : () -> 0, this::stamps, this, this::close);
+    return new QueryResult(
+        first.getColumnsList(),
+        query.names.isEmpty() ? stamp : () -> 0,
+        this::stamps,
+        this,
+        this::close);
   }
 
   private Map<String, Long> stamps() {
@@ -123,8 +128,10 @@ final class QueryCursor extends AbstractIterator<List<@Nullable Object>> {
     QueryPage page = Futures.await(() -> transaction.ask(request, query.timeout));
     cursor = page.getCursor();
     stamps = page.getStampsList();
-    if (!page.getKnowsTables() && (asked.getAcrossCount() > 0 || asked.hasScan() || !asked.getWarningsOf().isEmpty())) {
-      throw new InvalidArgumentException("this needs nodes of release 0.6.0 or later; finish upgrading them");
+    if (!page.getKnowsTables()
+        && (asked.getAcrossCount() > 0 || asked.hasScan() || !asked.getWarningsOf().isEmpty())) {
+      throw new InvalidArgumentException(
+          "this needs nodes of release 0.6.0 or later; finish upgrading them");
     } else if (page.hasProblem()) {
       throw new InvalidArgumentException(page.getProblem().getMessage());
     }

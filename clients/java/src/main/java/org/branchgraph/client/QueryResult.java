@@ -1,13 +1,13 @@
 package org.branchgraph.client;
 
-import java.util.Map;
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +65,9 @@ public final class QueryResult implements AutoCloseable, Iterable<List<@Nullable
   }
 
   QueryResult warningBy(Supplier<QueryResult> asking) {
-    warnings = Suppliers.memoize(() -> asking.get().rows().map(row -> String.valueOf(row.get(0))).toList());
+    warnings =
+        Suppliers.memoize(
+            () -> asking.get().rows().map(row -> String.valueOf(row.get(0))).toList());
     return this;
   }
 

@@ -1,23 +1,23 @@
 package org.branchgraph.client;
 
-import java.nio.IntBuffer;
-import java.nio.LongBuffer;
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import com.google.protobuf.ByteString;
-import org.branchgraph.api.CellBatch;
-import org.branchgraph.api.Cells;
-import java.util.stream.IntStream;
-import com.google.common.collect.Iterators;
-import org.branchgraph.api.QueryPage;
+import java.nio.IntBuffer;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.branchgraph.api.CellBatch;
+import org.branchgraph.api.Cells;
 import org.branchgraph.api.Datum;
+import org.branchgraph.api.QueryPage;
 import org.branchgraph.api.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +70,8 @@ final class QueryValues {
 
   static Iterator<List<@Nullable Object>> rows(QueryPage page, int width) {
     if (page.getBatchesCount() > 0) {
-      return Iterators.concat(Iterators.transform(page.getBatchesList().iterator(), QueryValues::rows));
+      return Iterators.concat(
+          Iterators.transform(page.getBatchesList().iterator(), QueryValues::rows));
     }
     Iterator<Datum> data = page.getValuesList().iterator();
     return new AbstractIterator<>() {
@@ -82,15 +83,17 @@ final class QueryValues {
   }
 
   private static Iterator<List<@Nullable Object>> rows(CellBatch batch) {
-    List<List<@Nullable Object>> columns = batch.getColumnsList().stream().map(QueryValues::values).toList();
-    return IntStream.range(0, columns.get(0).size())
-        .mapToObj(
-            row -> {
-              List<@Nullable Object> values = new ArrayList<>(columns.size());
-              columns.forEach(column -> values.add(column.get(row)));
-              return Collections.unmodifiableList(values);
-            })
-        .iterator();
+    List<List<@Nullable Object>> columns =
+        batch.getColumnsList().stream().map(QueryValues::values).toList();
+    List<List<@Nullable Object>> rows = new ArrayList<>();
+    for (int row = 0; row < columns.get(0).size(); row++) {
+      List<@Nullable Object> values = new ArrayList<>(columns.size());
+      for (List<@Nullable Object> column : columns) {
+        values.add(column.get(row));
+      }
+      rows.add(Collections.unmodifiableList(values));
+    }
+    return rows.iterator();
   }
 
   private static List<@Nullable Object> values(Cells cells) {
@@ -106,9 +109,12 @@ final class QueryValues {
             case Cells.Kind.FLAG_VALUE -> numbers.get(row) != 0;
             case Cells.Kind.INTEGER_VALUE -> Long.valueOf(numbers.get(row));
             case Cells.Kind.REAL_VALUE -> Double.valueOf(Double.longBitsToDouble(numbers.get(row)));
-            case Cells.Kind.TEXT_VALUE -> cells.getData().substring(offsets.get(row), offsets.get(row + 1)).toStringUtf8();
-            case Cells.Kind.DATA_VALUE -> cells.getData().substring(offsets.get(row), offsets.get(row + 1));
-            case Cells.Kind.LIST_VALUE -> items.subList(itemOffsets.get(row), itemOffsets.get(row + 1));
+            case Cells.Kind.TEXT_VALUE ->
+                cells.getData().substring(offsets.get(row), offsets.get(row + 1)).toStringUtf8();
+            case Cells.Kind.DATA_VALUE ->
+                cells.getData().substring(offsets.get(row), offsets.get(row + 1));
+            case Cells.Kind.LIST_VALUE ->
+                items.subList(itemOffsets.get(row), itemOffsets.get(row + 1));
             case Cells.Kind.OTHER_VALUE -> decode(others);
             default -> null;
           });

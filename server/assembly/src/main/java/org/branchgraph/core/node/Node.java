@@ -1,7 +1,5 @@
 package org.branchgraph.core.node;
 
-import org.branchgraph.core.query.push.ColumnScans;
-import org.branchgraph.core.query.Queries;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.ArrayList;
@@ -34,6 +32,8 @@ import org.branchgraph.core.image.Images;
 import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Identity;
 import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.query.Queries;
+import org.branchgraph.core.query.push.ColumnScans;
 import org.branchgraph.core.query.push.FragmentService;
 import org.branchgraph.core.query.push.Sites;
 import org.branchgraph.core.query.push.TableCache;
@@ -114,16 +114,7 @@ public final class Node {
     Router router = new Router(rpc, access, peers, GroupChanges::plannedShards);
     Sites sites = new Sites(rpc, router, () -> images.readerOn(lane), heap.heapBytes());
     Queries queries = new Queries(router, sites, heap.heapBytes(), clock);
-    Gateway gateway =
-        new Gateway(
-            rpc,
-            access,
-            clock,
-            router,
-            cache,
-            heap,
-            recentUsers,
-            queries);
+    Gateway gateway = new Gateway(rpc, access, clock, router, cache, heap, recentUsers, queries);
     gateway.transactions().setPresence(membership.lease());
     Api api = new Api();
     Services services =
@@ -138,16 +129,17 @@ public final class Node {
         gateway.transactions(),
         services.replicas());
     IndexService.serve(rpc, services.replicas(), access, indexMemory);
-    ColumnScans scans = FragmentService.serve(
-        gateway.rpc(),
-        gateway.catalog(),
-        sites,
-        gateway.reader(),
-        gateway.heap(),
-        gateway.sessions(),
-        services.replicas(),
-        images.readerOn(lane),
-        tables);
+    ColumnScans scans =
+        FragmentService.serve(
+            gateway.rpc(),
+            gateway.catalog(),
+            sites,
+            gateway.reader(),
+            gateway.heap(),
+            gateway.sessions(),
+            services.replicas(),
+            images.readerOn(lane),
+            tables);
     queries.install(gateway.transactions(), gateway.views(), scans);
     Revocations revocations = new Revocations(access);
     catalog.watch(List.of(CatalogTable.TOKENS), revocations::forget);

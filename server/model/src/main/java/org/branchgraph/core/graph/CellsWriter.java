@@ -1,28 +1,31 @@
 package org.branchgraph.core.graph;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.nio.ByteOrder;
-import com.google.protobuf.ByteString;
-import org.branchgraph.api.Cells;
-import com.google.protobuf.CodedInputStream;
-import java.util.function.Consumer;
-import org.branchgraph.api.Datum;
-import java.util.List;
-import java.lang.invoke.MethodHandles;
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.api.Value;
-import java.lang.invoke.VarHandle;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.branchgraph.api.Cells;
+import org.branchgraph.api.Datum;
+import org.branchgraph.api.Value;
+import org.jspecify.annotations.Nullable;
 
 /** Makes one column of a batch, a row at a time. */
 public final class CellsWriter {
   /** The most that a cell takes besides its text, with the room that arrays keep for growing. */
   public static final int BYTES_PER_CELL = 32;
 
-  private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   private static final byte[] NONE = {};
 
   private final List<Datum> others = new ArrayList<>();
@@ -102,11 +105,17 @@ public final class CellsWriter {
   /** Adds a stored {@link Value}. An empty one is null. */
   void addEncoded(byte[] array, int from, int to) {
     switch (from == to ? 0 : Encoder.number(array, from)) {
-      case Value.REAL_FIELD_NUMBER -> addNumber(Cells.Kind.REAL_VALUE, (long) LONG.get(array, from + 1));
-      case Value.INTEGER_FIELD_NUMBER -> addInteger(CodedInputStream.decodeZigZag64(FrameWriter.varint(array, from + 1)));
+      case Value.REAL_FIELD_NUMBER ->
+          addNumber(Cells.Kind.REAL_VALUE, (long) LONG.get(array, from + 1));
+      case Value.INTEGER_FIELD_NUMBER ->
+          addInteger(CodedInputStream.decodeZigZag64(FrameWriter.varint(array, from + 1)));
       case Value.FLAG_FIELD_NUMBER -> addFlag(array[from + 1] != 0);
-      case Value.TEXT_FIELD_NUMBER -> addBytes(Cells.Kind.TEXT_VALUE, array, Encoder.start(array, from), Encoder.end(array, from));
-      case Value.DATA_FIELD_NUMBER -> addBytes(Cells.Kind.DATA_VALUE, array, Encoder.start(array, from), Encoder.end(array, from));
+      case Value.TEXT_FIELD_NUMBER ->
+          addBytes(
+              Cells.Kind.TEXT_VALUE, array, Encoder.start(array, from), Encoder.end(array, from));
+      case Value.DATA_FIELD_NUMBER ->
+          addBytes(
+              Cells.Kind.DATA_VALUE, array, Encoder.start(array, from), Encoder.end(array, from));
       case Value.LIST_FIELD_NUMBER -> {
         int end = Encoder.end(array, from);
         for (int item = Encoder.start(array, from); item < end; item = Encoder.end(array, item)) {

@@ -1,22 +1,20 @@
 package org.branchgraph.core.graph;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.Arrays;
-import com.google.protobuf.ByteString;
-import org.branchgraph.api.CellBatch;
-import org.branchgraph.api.Cells;
 import java.util.HashMap;
-import org.branchgraph.core.graph.Header;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.core.graph.PackedHeader;
-import org.branchgraph.core.graph.PackedProp;
+import java.util.Set;
+import org.branchgraph.api.CellBatch;
+import org.branchgraph.api.Cells;
 import org.branchgraph.api.Prop;
 import org.branchgraph.api.PropScan;
-import java.util.Set;
-import com.google.protobuf.UnsafeByteOperations;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lays a branch's own records over those that it inherits, and gathers the entities into the
@@ -121,7 +119,8 @@ public final class PropColumnsWriter {
         if (isFull()) {
           return false;
         }
-        beginEntity(record, !scan.getOwn() || (order <= 0 && !(order == 0 && retypes(own, inherited))));
+        beginEntity(
+            record, !scan.getOwn() || (order <= 0 && !(order == 0 && retypes(own, inherited))));
       } else if (part == Part.PROP && record.isLive() && (order <= 0 || !scan.getOwn())) {
         addProp(record);
       }
@@ -135,7 +134,8 @@ public final class PropColumnsWriter {
 
   /** Sizes the columns for pages of so many bytes. */
   private void begin(int pageBytes) {
-    int rows = Math.min(pageBytes / (2 * PageCursor.HEADER_BYTES), CELLS_MAX / (1 + columns.size()));
+    int rows =
+        Math.min(pageBytes / (2 * PageCursor.HEADER_BYTES), CELLS_MAX / (1 + columns.size()));
     ids = new CellsWriter(rows);
     columns.forEach(column -> column.cells = new CellsWriter(rows));
   }
@@ -161,11 +161,14 @@ public final class PropColumnsWriter {
     byte[] array = record.array;
     int field = record.keyEnd;
     int typeFrom = field;
-    if (record.isLive() && field < record.valueEnd && Encoder.number(array, field) == Header.TYPE_FIELD_NUMBER) {
+    if (record.isLive()
+        && field < record.valueEnd
+        && Encoder.number(array, field) == Header.TYPE_FIELD_NUMBER) {
       typeFrom = Encoder.start(array, field);
       field = Encoder.end(array, field);
     }
-    if (!record.isLive() || (type != null && !Arrays.equals(array, typeFrom, field, type, 0, type.length))) {
+    if (!record.isLive()
+        || (type != null && !Arrays.equals(array, typeFrom, field, type, 0, type.length))) {
       return;
     }
     header = array;
@@ -176,7 +179,12 @@ public final class PropColumnsWriter {
         int name = Encoder.start(array, field);
         if (Encoder.number(array, name) == Prop.NAME_FIELD_NUMBER) {
           int value = Encoder.end(array, name);
-          set(array, Encoder.start(array, name), value, Encoder.start(array, value), Encoder.end(array, value));
+          set(
+              array,
+              Encoder.start(array, name),
+              value,
+              Encoder.start(array, value),
+              Encoder.end(array, value));
         }
       }
     }
@@ -184,7 +192,9 @@ public final class PropColumnsWriter {
 
   private void addProp(PageCursor record) {
     int part = record.partOffset();
-    if (header.length > 0 && Arrays.equals(record.array, record.idOffset() + Short.BYTES, part, header, idFrom, idTo)) {
+    if (header.length > 0
+        && Arrays.equals(
+            record.array, record.idOffset() + Short.BYTES, part, header, idFrom, idTo)) {
       set(record.array, part + 1 + Short.BYTES, record.keyEnd, record.keyEnd, record.valueEnd);
     }
   }

@@ -1,18 +1,19 @@
 package org.branchgraph.core.query;
 
 import java.util.ArrayDeque;
-import java.util.function.BooleanSupplier;
-import org.branchgraph.api.CellBatch;
-import org.branchgraph.core.query.push.ColumnScans;
-import org.branchgraph.core.runtime.Deadline;
 import java.util.Deque;
-import java.util.function.Function;
 import java.util.Iterator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.api.QueryPage;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.branchgraph.api.CellBatch;
+import org.branchgraph.api.QueryPage;
+import org.branchgraph.core.query.push.ColumnScans;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Promise;
+import org.jspecify.annotations.Nullable;
+
 /** The ways in which the pages of a result come about. */
 final class Answers {
   private static final int SCAN_PAGE_BYTES = 1 << 20;
@@ -99,7 +100,8 @@ final class Answers {
 
       @Override
       public QueryPage.Builder next(Deadline pause) {
-        Promise<Supplier<ResultPages.Page>> page = filling == null ? branches.spawn(() -> fill(pause)) : filling;
+        Promise<Supplier<ResultPages.Page>> page =
+            filling == null ? branches.spawn(() -> fill(pause)) : filling;
         filling = page.endsBy(pause) ? null : page;
         return filling == null ? sent(page.await().get()) : QueryPage.newBuilder();
       }

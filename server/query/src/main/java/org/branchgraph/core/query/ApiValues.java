@@ -1,8 +1,5 @@
 package org.branchgraph.core.query;
 
-import org.branchgraph.core.graph.CellsWriter;
-import java.util.function.Consumer;
-import org.branchgraph.core.query.value.Null;
 import static org.branchgraph.core.query.value.Null.NULL;
 
 import com.google.common.collect.Iterables;
@@ -16,10 +13,12 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.branchgraph.api.Datum;
 import org.branchgraph.api.Entity;
 import org.branchgraph.api.QueryPage;
+import org.branchgraph.core.graph.CellsWriter;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.graph.EditedGraph;
 import org.branchgraph.core.query.graph.Props;
@@ -28,6 +27,7 @@ import org.branchgraph.core.query.value.CalendarDuration;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.NodeBody;
 import org.branchgraph.core.query.value.NodeValue;
+import org.branchgraph.core.query.value.Null;
 import org.branchgraph.core.query.value.Path;
 import org.branchgraph.core.query.value.QueryMemory;
 import org.branchgraph.core.query.value.Relationship;
@@ -176,7 +176,9 @@ final class ApiValues {
       Datum datum = head(value);
       long held = meter.scratch().bytes() - mark;
       meter.scratch().shrinkTo(mark);
-      count(datum.getSerializedSize(), BYTES_PER_DATUM + Math.max(held, 2L * datum.getSerializedSize()));
+      count(
+          datum.getSerializedSize(),
+          BYTES_PER_DATUM + Math.max(held, 2L * datum.getSerializedSize()));
       output.accept(datum);
       switch (value) {
         case List<?> list -> addFetching(list);

@@ -1,49 +1,50 @@
 package org.branchgraph.core.query;
 
 import com.google.common.collect.AbstractIterator;
-import org.branchgraph.core.runtime.Account;
-import java.util.ArrayDeque;
-import org.branchgraph.core.transaction.read.BatchReader;
-import org.branchgraph.api.Begin;
-import org.branchgraph.core.catalog.BranchRef;
-import org.branchgraph.core.query.run.Branches;
-import org.branchgraph.core.catalog.Catalog;
-import org.branchgraph.api.CellBatch;
-import java.util.Collections;
-import org.branchgraph.core.query.push.ColumnScans;
-import org.branchgraph.core.runtime.Deadline;
-import java.util.Deque;
-import org.branchgraph.core.query.graph.EditedGraph;
-import org.branchgraph.core.query.function.Environment;
-import java.util.concurrent.Executor;
-import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.runtime.Fiber;
-import java.util.function.Function;
-import org.branchgraph.core.transaction.read.GraphReader;
-import org.branchgraph.core.runtime.Invariants;
-import java.util.Iterator;
 import com.google.common.collect.Iterators;
-import org.branchgraph.core.runtime.Lane;
-import java.util.LinkedHashSet;
-import java.util.List;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
-import org.branchgraph.core.log.Member;
-import org.branchgraph.core.query.value.Meter;
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.core.graph.Page;
-import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.api.PropScan;
-import org.branchgraph.core.catalog.Quarantine;
-import org.branchgraph.api.QueryBranch;
-import org.branchgraph.core.transaction.session.QueryEngine;
-import org.branchgraph.core.query.error.QueryError;
-import org.branchgraph.core.query.run.Remote;
-import org.branchgraph.core.query.push.RemoteSnapshot;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.branchgraph.api.Begin;
+import org.branchgraph.api.CellBatch;
+import org.branchgraph.api.PropScan;
+import org.branchgraph.api.QueryBranch;
+import org.branchgraph.core.catalog.BranchRef;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.Quarantine;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.query.function.Environment;
+import org.branchgraph.core.query.graph.EditedGraph;
+import org.branchgraph.core.query.push.ColumnScans;
+import org.branchgraph.core.query.push.RemoteSnapshot;
+import org.branchgraph.core.query.run.Branches;
+import org.branchgraph.core.query.run.Remote;
+import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Fiber;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.transaction.Transaction;
 import org.branchgraph.core.transaction.Transactions;
+import org.branchgraph.core.transaction.read.BatchReader;
+import org.branchgraph.core.transaction.read.GraphReader;
+import org.branchgraph.core.transaction.session.QueryEngine;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The branches that one query reads together, each in a transaction of its own. The work goes on
  * between the client's requests, so the timeout holds for each branch and each page.
@@ -71,7 +72,8 @@ final class BranchSet implements Branches {
   /**
    * @param environment gives the times
    */
-  BranchSet(List<QueryBranch> branches, QueryEngine.Host host, Queries shared, Environment environment) {
+  BranchSet(
+      List<QueryBranch> branches, QueryEngine.Host host, Queries shared, Environment environment) {
     this.branches = branches;
     this.host = host;
     this.shared = shared;
@@ -153,7 +155,10 @@ final class BranchSet implements Branches {
     catalog.refreshIfReachable(deadline.halfWithin(RemoteSnapshot.PATIENCE_MILLIS));
     for (QueryBranch branch : branches) {
       meter.tick(1);
-      shared.parts().views().branch(BranchRef.requested(branch.getBranch(), branch.getGeneration()), deadline);
+      shared
+          .parts()
+          .views()
+          .branch(BranchRef.requested(branch.getBranch(), branch.getGeneration()), deadline);
     }
     return Longs.asList(stamps);
   }
@@ -190,7 +195,8 @@ final class BranchSet implements Branches {
               .setSkipsQueues(true)
               .build();
       Transactions transactions = shared.parts().transactions();
-      Transaction transaction = transactions.begin(begin, Transaction.Kind.READER, deadline.chargedTo(reads));
+      Transaction transaction =
+          transactions.begin(begin, Transaction.Kind.READER, deadline.chargedTo(reads));
       transaction.keepOn(lasting);
       BatchReader reader = new BatchReader(transaction, new GraphReader(transactions, transaction));
       snapshot = new SnapshotReader(transaction, reader, host.account(), shared);

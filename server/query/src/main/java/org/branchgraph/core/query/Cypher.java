@@ -1,19 +1,16 @@
 package org.branchgraph.core.query;
 
-import org.branchgraph.api.Query;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.branchgraph.api.Query;
 import org.branchgraph.api.QueryPage;
 import org.branchgraph.api.Request;
 import org.branchgraph.core.query.error.QueryError;
-import org.branchgraph.core.query.push.Sites;
-import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.session.QueryEngine;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +32,11 @@ final class Cypher implements QueryEngine {
   @Override
   public QueryPage serve(Request request, int editsSeen) {
     Query query = request.getQuery();
-    boolean isNew = query.getColumnar() || query.getAcrossCount() > 0 || query.hasScan() || !query.getWarningsOf().isEmpty();
+    boolean isNew =
+        query.getColumnar()
+            || query.getAcrossCount() > 0
+            || query.hasScan()
+            || !query.getWarningsOf().isEmpty();
     return answer(request, editsSeen).setKnowsTables(isNew).build();
   }
 
@@ -52,8 +53,7 @@ final class Cypher implements QueryEngine {
     } catch (QueryError error) {
       boolean ran = unfinished.containsKey(cursor) && open(cursor).isRunning();
       close(cursor);
-      return QueryPage.newBuilder()
-          .setProblem(error.toProblem().toBuilder().setWhileRunning(ran));
+      return QueryPage.newBuilder().setProblem(error.toProblem().toBuilder().setWhileRunning(ran));
     } catch (Failure failure) {
       // Whichever read was under way when the time ran out would blame its replicas.
       boolean late =
@@ -79,9 +79,7 @@ final class Cypher implements QueryEngine {
               + UNFINISHED_MAX
               + " unfinished results; read or close them, or add a LIMIT");
     }
-    unfinished.put(
-        cursor,
-        new OpenQuery(host, shared, transactionTime, editsSeen));
+    unfinished.put(cursor, new OpenQuery(host, shared, transactionTime, editsSeen));
     transactionTime = open(cursor).transactionTime();
     return open(cursor)
         .start(

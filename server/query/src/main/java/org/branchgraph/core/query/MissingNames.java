@@ -1,25 +1,25 @@
 package org.branchgraph.core.query;
 
 import com.google.common.collect.AbstractIterator;
-import org.branchgraph.core.graph.FrameWriter;
-import org.branchgraph.core.query.syntax.GraphName;
-import org.branchgraph.core.transaction.read.GraphReader;
 import java.util.Iterator;
-import org.branchgraph.core.graph.Keys;
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.branchgraph.core.query.value.Meter;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import org.branchgraph.api.PropScan;
+import org.branchgraph.core.graph.FrameWriter;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.PackedHeader;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Pages;
-import org.branchgraph.api.PropScan;
 import org.branchgraph.core.graph.Records;
-import java.util.Set;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.query.syntax.GraphName;
+import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.transaction.Transaction;
+import org.jspecify.annotations.Nullable;
+
 /** Finds the labels, link types and props that a query reads and that no snapshot has. */
 final class MissingNames {
   private static final int PAGE_RECORDS = 4096;
@@ -68,7 +68,9 @@ final class MissingNames {
   /** The shards leap to the entities of a type. */
   private Span narrowed(Span span) {
     GraphName first = missing.iterator().next();
-    return missing.size() == 1 && first.kind() == GraphName.Kind.LABEL ? span.ofType(first.name()) : span;
+    return missing.size() == 1 && first.kind() == GraphName.Kind.LABEL
+        ? span.ofType(first.name())
+        : span;
   }
 
   private void note(PageCursor record) {
@@ -85,7 +87,8 @@ final class MissingNames {
       }
       case OUT -> {
         found(GraphName.Kind.LINK_TYPE, FrameWriter.linkType(record).toStringUtf8());
-        Records.packedLinkProps(record.value()).forEach(prop -> found(GraphName.Kind.PROP, prop.getName()));
+        Records.packedLinkProps(record.value())
+            .forEach(prop -> found(GraphName.Kind.PROP, prop.getName()));
       }
       default -> {}
     }

@@ -1,59 +1,45 @@
 package org.branchgraph.core.query;
 
-import java.util.ArrayList;
-import org.branchgraph.core.query.syntax.Expr;
-import java.util.Collection;
-import org.branchgraph.core.query.syntax.GraphName;
-import org.branchgraph.core.query.run.JointGraph;
-import org.branchgraph.core.graph.Limits;
-import org.branchgraph.core.graph.Page;
-import org.branchgraph.api.PropScan;
-import org.branchgraph.core.query.plan.QueryPlan;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import java.time.Instant;
 import java.time.ZoneOffset;
-import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.Deque;
-import java.util.Iterator;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.branchgraph.api.Anchors;
+import org.branchgraph.api.PropScan;
 import org.branchgraph.api.QueryPage;
+import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.query.check.QueryChecker;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.function.Environment;
 import org.branchgraph.core.query.function.Regexes;
 import org.branchgraph.core.query.function.TemporalFunctions;
 import org.branchgraph.core.query.graph.EditedGraph;
-import org.branchgraph.core.query.graph.StoredGraph;
-import org.branchgraph.core.query.index.Candidates;
 import org.branchgraph.core.query.index.IndexCommands;
-import org.branchgraph.core.query.index.IndexReader;
 import org.branchgraph.core.query.index.Indexes;
 import org.branchgraph.core.query.parse.QueryParser;
+import org.branchgraph.core.query.plan.QueryPlan;
 import org.branchgraph.core.query.plan.QueryPlanner;
-import org.branchgraph.core.query.push.RemoteSnapshot;
-import org.branchgraph.core.query.push.Sites;
 import org.branchgraph.core.query.resolve.QueryResolver;
 import org.branchgraph.core.query.run.Execution;
+import org.branchgraph.core.query.run.JointGraph;
 import org.branchgraph.core.query.run.Rows;
 import org.branchgraph.core.query.syntax.Clause;
+import org.branchgraph.core.query.syntax.Expr;
+import org.branchgraph.core.query.syntax.GraphName;
 import org.branchgraph.core.query.syntax.IndexCommand;
 import org.branchgraph.core.query.syntax.Statement;
 import org.branchgraph.core.query.value.Meter;
-import org.branchgraph.core.query.value.QueryMemory;
-import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Stamps;
-import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.Transaction;
 import org.branchgraph.core.transaction.plan.WritePlan;
 import org.branchgraph.core.transaction.session.QueryEngine;
@@ -65,7 +51,12 @@ final class OpenQuery {
 
   private sealed interface Compiled {}
 
-  private record Planned(Plans.Checked checked, Execution execution, boolean writes, Map<String, Object> parameters, Indexes indexes)
+  private record Planned(
+      Plans.Checked checked,
+      Execution execution,
+      boolean writes,
+      Map<String, Object> parameters,
+      Indexes indexes)
       implements Compiled {}
 
   private record OnIndexes(IndexCommand command) implements Compiled {}
@@ -84,7 +75,11 @@ final class OpenQuery {
   private boolean columnar;
   private boolean running;
 
-  OpenQuery(QueryEngine.Host host, Queries shared, @Nullable Supplier<Instant> transactionTime, int editsSeen) {
+  OpenQuery(
+      QueryEngine.Host host,
+      Queries shared,
+      @Nullable Supplier<Instant> transactionTime,
+      int editsSeen) {
     this.host = host;
     this.shared = shared;
     this.editsSeen = editsSeen;
@@ -128,7 +123,9 @@ final class OpenQuery {
       return scan(request.getScan());
     }
     Compiled compiled = compile(request);
-    if (compiled instanceof Planned planned && request.getAcrossCount() > 0 && planned.checked().statement().mode() != Statement.Mode.EXPLAIN) {
+    if (compiled instanceof Planned planned
+        && request.getAcrossCount() > 0
+        && planned.checked().statement().mode() != Statement.Mode.EXPLAIN) {
       return runAcross(planned, request);
     }
     running = true;
@@ -141,8 +138,11 @@ final class OpenQuery {
   private QueryPage.Builder scan(PropScan scan) {
     Limits.checkName("type", scan.getType());
     scan.getPropsList().forEach(prop -> Limits.checkName("prop name", prop));
-    if (scan.getPropsCount() > SCAN_PROPS_MAX || Set.copyOf(scan.getPropsList()).size() < scan.getPropsCount() || scan.getPropsList().contains("")) {
-      throw new QueryError("a scan takes up to " + SCAN_PROPS_MAX + " props, each once and with a name");
+    if (scan.getPropsCount() > SCAN_PROPS_MAX
+        || Set.copyOf(scan.getPropsList()).size() < scan.getPropsCount()
+        || scan.getPropsList().contains("")) {
+      throw new QueryError(
+          "a scan takes up to " + SCAN_PROPS_MAX + " props, each once and with a name");
     }
     transaction.forgoWrites();
     answer = Answers.of(shared.parts().scans().open(scan, transaction, host.reader()));
@@ -159,10 +159,15 @@ final class OpenQuery {
             request.hasScan()
                 ? MissingNames.of(request.getScan())
                 : this.<Set<GraphName>>onWorker(
-                    () -> QueryParser.parse(text) instanceof Statement it ? GraphName.readBy(QueryResolver.resolve(it.query())) : Set.of(),
+                    () ->
+                        QueryParser.parse(text) instanceof Statement it
+                            ? GraphName.readBy(QueryResolver.resolve(it.query()))
+                            : Set.of(),
                     QueryParser.bytesFor(text)));
     if (request.getAcrossCount() == 0) {
-      answer = Answers.after(names.search(transaction, meter), Answers.lazy(pages(Rows.all(names::warnings))));
+      answer =
+          Answers.after(
+              names.search(transaction, meter), Answers.lazy(pages(Rows.all(names::warnings))));
     } else {
       BranchSet all = openBranches(request);
       Supplier<Collection<Object[]>> warnings =
@@ -188,7 +193,14 @@ final class OpenQuery {
     BranchSet all = openBranches(request);
     var joint = new EditedGraph(new JointGraph(), all.meter, environment.random());
     QueryPlan plan = planned.checked().plan();
-    Rows rows = Execution.across(plan, planned.parameters(), planned.indexes(), joint, environment.on(joint, all.meter), all);
+    Rows rows =
+        Execution.across(
+            plan,
+            planned.parameters(),
+            planned.indexes(),
+            joint,
+            environment.on(joint, all.meter),
+            all);
     running = true;
     Rows result = plan.columns().isEmpty() ? List::of : rows;
     answer = Answers.of(all, new ResultPages(result, joint, all.meter, columnar));
@@ -241,7 +253,12 @@ final class OpenQuery {
       parameters.put(TemporalFunctions.NOW, environment.now().get().atZone(ZoneOffset.UTC));
     }
     Function<Plans.Checked, Compiled> build =
-        checked -> build(checked, parameters, indexes, request.getReadOnly() || request.getAcrossCount() > 0);
+        checked ->
+            build(
+                checked,
+                parameters,
+                indexes,
+                request.getReadOnly() || request.getAcrossCount() > 0);
     Supplier<Compiled> fromText =
         () ->
             switch (QueryParser.parse(request.getText())) {
@@ -285,8 +302,11 @@ final class OpenQuery {
     }
     return new Planned(
         checked,
-        new Execution(statement, checked.plan(), parameters, indexes, graph, environment, snapshot.remote),
-        writes, parameters, indexes);
+        new Execution(
+            statement, checked.plan(), parameters, indexes, graph, environment, snapshot.remote),
+        writes,
+        parameters,
+        indexes);
   }
 
   private static <T> Supplier<T> attempt(Supplier<T> work) {

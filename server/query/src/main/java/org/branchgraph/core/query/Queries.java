@@ -1,14 +1,15 @@
 package org.branchgraph.core.query;
 
-import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.query.push.ColumnScans;
-import org.branchgraph.core.runtime.Invariants;
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.core.transaction.session.QueryEngine;
-import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.query.push.Sites;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.Transactions;
+import org.branchgraph.core.transaction.session.QueryEngine;
 import org.branchgraph.core.view.Views;
+import org.jspecify.annotations.Nullable;
+
 /** What the queries of all transactions of one lane share. */
 public final class Queries implements QueryEngine.Factory {
   /** The parts that are made after it. */

@@ -1,17 +1,18 @@
 package org.branchgraph.core.query;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import org.branchgraph.core.graph.CellsWriter;
 import java.util.Collections;
-import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.query.graph.EditedGraph;
 import java.util.Iterator;
 import java.util.List;
-import com.google.common.collect.Lists;
+import org.branchgraph.api.QueryPage;
+import org.branchgraph.core.graph.CellsWriter;
+import org.branchgraph.core.query.graph.EditedGraph;
+import org.branchgraph.core.query.run.Rows;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.QueryMemory;
-import org.branchgraph.api.QueryPage;
-import org.branchgraph.core.query.run.Rows;
+import org.branchgraph.core.runtime.Deadline;
+
 /** Cuts the rows of a result into pages. */
 final class ResultPages {
   /** Of memory. The encoded page is several times smaller. */

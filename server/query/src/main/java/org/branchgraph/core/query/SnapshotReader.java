@@ -1,17 +1,18 @@
 package org.branchgraph.core.query;
 
-import org.branchgraph.core.runtime.Account;
-import org.branchgraph.core.transaction.read.BatchReader;
-import org.branchgraph.core.query.index.Candidates;
-import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.query.graph.EditedGraph;
-import org.branchgraph.core.query.index.IndexReader;
-import org.branchgraph.core.query.value.Meter;
-import org.branchgraph.core.query.error.QueryError;
-import org.branchgraph.core.query.push.RemoteSnapshot;
-import org.branchgraph.core.query.graph.StoredGraph;
 import java.util.function.Supplier;
+import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.query.graph.EditedGraph;
+import org.branchgraph.core.query.graph.StoredGraph;
+import org.branchgraph.core.query.index.Candidates;
+import org.branchgraph.core.query.index.IndexReader;
+import org.branchgraph.core.query.push.RemoteSnapshot;
+import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.transaction.Transaction;
+import org.branchgraph.core.transaction.read.BatchReader;
+
 /** What one query reads one transaction's snapshot with. */
 final class SnapshotReader {
   final Transaction transaction;

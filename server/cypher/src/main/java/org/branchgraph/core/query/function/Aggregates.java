@@ -8,16 +8,13 @@ import com.google.common.math.Stats;
 import com.google.common.math.StatsAccumulator;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.value.Comparisons;
@@ -34,7 +31,9 @@ public final class Aggregates {
     /** Never with a null as the first argument. What it keeps, it pays for. */
     void add(List<Object> arguments, QueryMemory memory, Meter meter);
 
-    /** A cheaper {@link #add}, with any further argument as before. False if it has done nothing. */
+    /**
+     * A cheaper {@link #add}, with any further argument as before. False if it has done nothing.
+     */
     default boolean tryAddFloat(double value, QueryMemory memory) {
       return false;
     }
@@ -353,5 +352,4 @@ public final class Aggregates {
       return items;
     }
   }
-
 }

@@ -1,17 +1,17 @@
 package org.branchgraph.core.query.function;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import org.branchgraph.core.query.value.Comparisons;
-import java.util.List;
-import org.branchgraph.core.query.value.Meter;
-import org.branchgraph.core.query.error.QueryError;
-import org.branchgraph.core.query.value.QueryMemory;
-import java.util.random.RandomGenerator;
-import java.util.SplittableRandom;
 import static org.branchgraph.core.query.value.Null.NULL;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.query.value.Comparisons;
+import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.value.QueryMemory;
 
 /** {@code percentileCont} and {@code percentileDisc}. It keeps 8 bytes for each value. */
 final class Percentile implements Aggregates.Accumulator {
@@ -140,7 +140,8 @@ final class Percentile implements Aggregates.Accumulator {
     int index = Math.max(0, (int) Math.ceil(share * count) - 1);
     long rank = select(ranks, count, index, meter);
     double value = floatOf(rank);
-    long[] alike = Arrays.stream(integers, 0, integerCount).filter(it -> (double) it == value).toArray();
+    long[] alike =
+        Arrays.stream(integers, 0, integerCount).filter(it -> (double) it == value).toArray();
     if (alike.length == 0) {
       return value;
     } else if (Math.abs(value) < EXACT_MAX) {

@@ -1,14 +1,15 @@
 package org.branchgraph.core.query.syntax;
 
-import org.branchgraph.core.query.value.Elements;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.core.query.error.Position;
 import java.util.Set;
+import org.branchgraph.core.query.error.Position;
+import org.branchgraph.core.query.value.Elements;
+import org.jspecify.annotations.Nullable;
+
 /** A label, link type or prop that a query reads. */
 public record GraphName(Kind kind, String name) {
   /** What is named. */
@@ -65,7 +66,8 @@ public record GraphName(Kind kind, String name) {
       return switch (call.name()) {
         case "nodes", "startnode", "endnode" -> Kind.LABEL;
         case "relationships" -> Kind.LINK_TYPE;
-        case "collect", "head", "last" -> call.arguments().size() == 1 ? kindOf(call.arguments().getFirst()) : null;
+        case "collect", "head", "last" ->
+            call.arguments().size() == 1 ? kindOf(call.arguments().getFirst()) : null;
         default -> null;
       };
     }
@@ -74,10 +76,12 @@ public record GraphName(Kind kind, String name) {
       switch (part) {
         case PathPattern.Element it -> add(it, read);
         case Expr.Property it when kindOf(it.subject()) != null -> addProp(it.key(), read);
-        case Expr.HasLabels it when kindOf(it.subject()) instanceof Kind kind -> add(kind, it.labels(), read);
+        case Expr.HasLabels it when kindOf(it.subject()) instanceof Kind kind ->
+            add(kind, it.labels(), read);
         case Clause.Create it -> it.paths().forEach(this::addWritten);
         case Clause.Merge it -> addWritten(it.path());
-        case Clause.Assignment it when it.name() instanceof Expr.Literal(String name, Position _) -> {
+        case Clause.Assignment it
+            when it.name() instanceof Expr.Literal(String name, Position _) -> {
           if (it.change() == Clause.Change.PROP) {
             addProp(name, written);
           } else if (it.change() == Clause.Change.ADD_LABEL) {

@@ -100,7 +100,9 @@ public final class Meter {
       case String text ->
           bytes += regions.footprint(OBJECT_BYTES + (long) Character.BYTES * text.length());
       case ByteString data -> bytes += regions.footprint((long) OBJECT_BYTES + data.size());
-      case NodeValue node -> bytes += weigh(node.id(), 0) + (node.carried() == null ? 0 : weigh(node.carried().props(), 0));
+      case NodeValue node ->
+          bytes +=
+              weigh(node.id(), 0) + (node.carried() == null ? 0 : weigh(node.carried().props(), 0));
       case Relationship link -> bytes += regions.footprint(link.bytes());
       case Path path -> bytes += weigh(path.start(), 0) + weigh(path.links(), 0);
       case IntegerRange _, CalendarDuration _ -> bytes += OBJECT_BYTES;

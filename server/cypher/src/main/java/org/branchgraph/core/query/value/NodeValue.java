@@ -1,13 +1,15 @@
 package org.branchgraph.core.query.value;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * An entity. It holds only the id: the type and props are asked of the graph.
  *
  * @param life how many entities of that id the query deleted before it made this one
  * @param carried its body, if it has left its branch to meet the rows of others
  */
-public record NodeValue(String id, int life, @Nullable NodeBody carried) implements Comparable<NodeValue> {
+public record NodeValue(String id, int life, @Nullable NodeBody carried)
+    implements Comparable<NodeValue> {
   public NodeValue(String id) {
     this(id, 0);
   }

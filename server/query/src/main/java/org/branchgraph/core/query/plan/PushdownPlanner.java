@@ -236,7 +236,9 @@ final class PushdownPlanner {
   }
 
   private List<Expr> expressionsOf(Step step) {
-    return step instanceof Step.Distinct it ? it.keys().stream().filter(key -> !key.equals(subject)).toList() : step.expressions();
+    return step instanceof Step.Distinct it
+        ? it.keys().stream().filter(key -> !key.equals(subject)).toList()
+        : step.expressions();
   }
 
   private boolean usesWholeNode(Expr expr) {

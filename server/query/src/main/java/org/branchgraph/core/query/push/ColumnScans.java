@@ -1,27 +1,28 @@
 package org.branchgraph.core.query.push;
 
-import java.util.ArrayDeque;
-import org.branchgraph.core.transaction.read.BatchReader;
-import org.branchgraph.core.catalog.Branch;
 import com.google.protobuf.ByteString;
-import org.branchgraph.api.CellBatch;
-import org.branchgraph.core.runtime.Deadline;
+import java.util.ArrayDeque;
 import java.util.Deque;
-import org.branchgraph.core.graph.Keys;
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import org.branchgraph.api.CellBatch;
+import org.branchgraph.api.PropScan;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.PropColumnsWriter;
-import org.branchgraph.api.PropScan;
-import java.util.Set;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.transaction.Transaction;
+import org.branchgraph.core.transaction.read.BatchReader;
 import org.branchgraph.core.view.View;
+import org.jspecify.annotations.Nullable;
+
 /** Reads whole columns of branches, for the transactions of one lane. */
 public final class ColumnScans {
   /** A scan passes over about so many inherited entities while one is read by its id. */
@@ -46,7 +47,8 @@ public final class ColumnScans {
   private final InheritedPieces pieces;
   private final Runnable onUse;
 
-  ColumnScans(Sites sites, TableCache cache, ViewScanner scanner, QueryWorkers workers, Runnable onUse) {
+  ColumnScans(
+      Sites sites, TableCache cache, ViewScanner scanner, QueryWorkers workers, Runnable onUse) {
     this.onUse = onUse;
     this.sites = sites;
     this.scanner = scanner;
@@ -59,7 +61,10 @@ public final class ColumnScans {
     onUse.run();
     View view = transaction.wholeView();
     boolean isPlainBetter =
-        !scan.getOwn() && (transaction.isAheadOfCut() || view.layers().size() > LAYERS_MAX || isRare(scan, transaction, reader));
+        !scan.getOwn()
+            && (transaction.isAheadOfCut()
+                || view.layers().size() > LAYERS_MAX
+                || isRare(scan, transaction, reader));
     if (isPlainBetter) {
       return new ByEntities(scan, transaction, reader);
     }
@@ -68,19 +73,24 @@ public final class ColumnScans {
   }
 
   /** Whether a scan would find a common type among no more than about so many entities. */
-  public boolean isDenseAndAtMost(long entities, PropScan scan, Transaction transaction, BatchReader reader) {
+  public boolean isDenseAndAtMost(
+      long entities, PropScan scan, Transaction transaction, BatchReader reader) {
     View view = transaction.wholeView();
-    if (transaction.isAheadOfCut() || view.inherited().isEmpty() || isRare(scan, transaction, reader)) {
+    if (transaction.isAheadOfCut()
+        || view.inherited().isEmpty()
+        || isRare(scan, transaction, reader)) {
       return false;
     }
-    return entities == Long.MAX_VALUE || sizeOf(pieces.from(0, below(view), scan, transaction.deadline())) <= entities;
+    return entities == Long.MAX_VALUE
+        || sizeOf(pieces.from(0, below(view), scan, transaction.deadline())) <= entities;
   }
 
   private boolean isRare(PropScan scan, Transaction transaction, BatchReader reader) {
     Branch branch = transaction.branch();
     // Forks mostly have their parent's types, and a wrong guess only costs time.
     int family = branch.getParent() == 0 ? branch.getId() : branch.getParent();
-    return scan.hasType() && sites.isRare(family, scan.getType(), () -> reader.isRare(scan.getType()));
+    return scan.hasType()
+        && sites.isRare(family, scan.getType(), () -> reader.isRare(scan.getType()));
   }
 
   /** Of all that is inherited, in entities, given the first piece. */
@@ -140,13 +150,16 @@ public final class ColumnScans {
       ByteString ownLimit = ownEnd == null ? readOwn(deadline) : ownEnd;
       ByteString inheritedLimit = inheritedEnd == null ? readPiece(deadline) : inheritedEnd;
       ByteString end =
-          ownLimit.isEmpty() || (!inheritedLimit.isEmpty() && Spans.ORDER.compare(inheritedLimit, ownLimit) < 0)
+          ownLimit.isEmpty()
+                  || (!inheritedLimit.isEmpty()
+                      && Spans.ORDER.compare(inheritedLimit, ownLimit) < 0)
               ? inheritedLimit
               : ownLimit;
       deadline.account().cover(PropColumnsWriter.HELD_BYTES_MAX, deadline);
       boolean arrived = workers.compute(() -> writer.add(own, inherited, end));
       ownEnd = arrived && !end.isEmpty() && end.equals(ownLimit) ? null : ownLimit;
-      inheritedEnd = arrived && !end.isEmpty() && end.equals(inheritedLimit) ? null : inheritedLimit;
+      inheritedEnd =
+          arrived && !end.isEmpty() && end.equals(inheritedLimit) ? null : inheritedLimit;
       if (!arrived) {
         return writer.takeBatch();
       }
@@ -160,14 +173,20 @@ public final class ColumnScans {
 
     private ByteString readOwn(Deadline deadline) {
       Span rest = Spans.all().startingAt(reached);
-      Page page = scanner.firstPage(top, rest, Part.PROP, new Need(top, Set.of(), false, null, deadline));
+      Page page =
+          scanner.firstPage(top, rest, Part.PROP, new Need(top, Set.of(), false, null, deadline));
       scanner.requireRetained(top);
       own = PageCursor.of(page);
-      ByteString end = ViewScanner.restAfter(rest, page, Part.PROP) instanceof Span next ? next.getFrom() : ByteString.EMPTY;
+      ByteString end =
+          ViewScanner.restAfter(rest, page, Part.PROP) instanceof Span next
+              ? next.getFrom()
+              : ByteString.EMPTY;
       if (scan.getOwn() && below.getLayersCount() > 0) {
         if (reached.equals(Spans.all().getFrom())) {
           long hashes = end.isEmpty() ? Spans.HASHES : 1 + Keys.hash(end);
-          looksUp = page.getCount() * Spans.HASHES / hashes * ROWS_PER_READ <= sizeOf(pieces.from(0, below, scan, deadline));
+          looksUp =
+              page.getCount() * Spans.HASHES / hashes * ROWS_PER_READ
+                  <= sizeOf(pieces.from(0, below, scan, deadline));
         }
         if (looksUp) {
           inherited = PageCursor.of(headersUnder(page, deadline));
@@ -221,14 +240,18 @@ public final class ColumnScans {
 
     @Override
     public @Nullable CellBatch step() {
-      transaction.deadline().account().cover(PropColumnsWriter.HELD_BYTES_MAX, transaction.deadline());
+      transaction
+          .deadline()
+          .account()
+          .cover(PropColumnsWriter.HELD_BYTES_MAX, transaction.deadline());
       if (read.isEmpty()) {
         read.addAll(entities.next());
       }
       workers.run(
           () -> {
             while (!read.isEmpty() && !writer.isFull()) {
-              writer.add(PageCursor.of(read.remove()), PageCursor.of(Pages.EMPTY), ByteString.EMPTY);
+              writer.add(
+                  PageCursor.of(read.remove()), PageCursor.of(Pages.EMPTY), ByteString.EMPTY);
               writer.endEntity();
             }
           });

@@ -95,7 +95,8 @@ public final class FragmentService {
         new FragmentService(catalog, sites.router, reader, heap, sessions, replicas, images, cache);
     rpc.serve(RUN, (_, request) -> service.poll(request));
     rpc.serve(LastWrites.ASK, service::lastWrite);
-    return new ColumnScans(sites, cache, service.scanner.patient(), service.workers, service::startTidying);
+    return new ColumnScans(
+        sites, cache, service.scanner.patient(), service.workers, service::startTidying);
   }
 
   private LastWriteReply lastWrite(int shard, LastWriteRequest request) {

@@ -48,7 +48,8 @@ final class ViewScanner {
     return new ViewScanner(reader, changes, catalog, workers, Integer.MAX_VALUE);
   }
 
-  private ViewScanner(ViewReader reader, Changes changes, Catalog catalog, QueryWorkers workers, long stepMillis) {
+  private ViewScanner(
+      ViewReader reader, Changes changes, Catalog catalog, QueryWorkers workers, long stepMillis) {
     this.stepMillis = stepMillis;
     this.workers = workers;
     this.reader = reader;

@@ -1,31 +1,32 @@
 package org.branchgraph.core.query.run;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import org.branchgraph.api.CellBatch;
-import org.branchgraph.core.query.syntax.Clause;
-import java.util.stream.Collectors;
-import org.branchgraph.core.query.syntax.Expr;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.Iterator;
 import com.google.common.collect.Iterators;
-import java.util.LinkedHashSet;
-import java.util.List;
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
-import org.branchgraph.core.query.value.Meter;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.branchgraph.api.CellBatch;
 import org.branchgraph.core.query.error.Position;
 import org.branchgraph.core.query.error.QueryError;
-import org.branchgraph.core.query.value.QueryMemory;
 import org.branchgraph.core.query.plan.QueryPlan;
 import org.branchgraph.core.query.plan.QueryPlanner;
-import java.util.Set;
 import org.branchgraph.core.query.plan.Step;
-import java.util.stream.Stream;
+import org.branchgraph.core.query.syntax.Clause;
+import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.syntax.VariableNames;
+import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.value.QueryMemory;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Runs a plan on many branches. Each runs the steps before the first that compares rows, and the
  * others run once, on the rows of all.
@@ -59,9 +60,14 @@ final class Across {
     own = steps.subList(0, cut);
     switch (cut < steps.size() ? steps.get(cut) : null) {
       case Step.Union union -> {
-        List<Across> parts = union.parts().stream().map(part -> new Across(part, branches, joint)).toList();
+        List<Across> parts =
+            union.parts().stream().map(part -> new Across(part, branches, joint)).toList();
         layout = RowLayout.EMPTY.with(plan.columns());
-        source = memory -> batches(Iterators.concat(Iterators.transform(parts.iterator(), part -> part.batches(memory))));
+        source =
+            memory ->
+                batches(
+                    Iterators.concat(
+                        Iterators.transform(parts.iterator(), part -> part.batches(memory))));
         cut++;
       }
       case Step.Aggregate step -> {
@@ -74,9 +80,14 @@ final class Across {
         source = _ -> batches(values(with(own, step), step.keys(), Set.of()));
       }
       case Step.Order step -> {
-        List<Expr> needed = neededAfter(step, new QueryPlan(steps.subList(cut + 1, steps.size()), plan.columns()), variablesAfter(own));
+        List<Expr> needed =
+            neededAfter(
+                step,
+                new QueryPlan(steps.subList(cut + 1, steps.size()), plan.columns()),
+                variablesAfter(own));
         layout = RowLayout.EMPTY.withComputed(needed);
-        List<Step> first = step.limit() == null || !areConstant(step) ? own : with(own, leading(step));
+        List<Step> first =
+            step.limit() == null || !areConstant(step) ? own : with(own, leading(step));
         source = _ -> batches(values(first, needed, Set.copyOf(needed)));
       }
       case null, default -> {
@@ -85,11 +96,19 @@ final class Across {
         source = _ -> batches(values(own, columns, Set.copyOf(columns)));
       }
     }
-    rest = new Program(new QueryPlan(steps.subList(cut, steps.size()), plan.columns()), RowLayout.EMPTY, layout, joint);
+    rest =
+        new Program(
+            new QueryPlan(steps.subList(cut, steps.size()), plan.columns()),
+            RowLayout.EMPTY,
+            layout,
+            joint);
   }
 
   private static boolean comparesRows(Step step) {
-    return step instanceof Step.Aggregate || step instanceof Step.Distinct || step instanceof Step.Order || step instanceof Step.Union;
+    return step instanceof Step.Aggregate
+        || step instanceof Step.Distinct
+        || step instanceof Step.Order
+        || step instanceof Step.Union;
   }
 
   /** Each row has a value for each column. */
@@ -115,18 +134,30 @@ final class Across {
 
   private static boolean areConstant(Step.Order step) {
     return Stream.of(step.skip(), step.limit())
-        .allMatch(count -> count == null || count instanceof Expr.Literal || count instanceof Expr.Parameter);
+        .allMatch(
+            count ->
+                count == null || count instanceof Expr.Literal || count instanceof Expr.Parameter);
   }
 
   /** Keeps the rows of one branch that may be among those wanted of all. */
   private Step leading(Step.Order step) {
-    long skip = Ordering.count(joint.compile(Objects.requireNonNullElse(step.skip(), ZERO), RowLayout.EMPTY), "SKIP");
-    long limit = Ordering.count(joint.compile(Objects.requireNonNull(step.limit()), RowLayout.EMPTY), "LIMIT");
-    return new Step.Order(step.keys(), null, new Expr.Literal(LongMath.saturatedAdd(skip, limit), Position.START), false);
+    long skip =
+        Ordering.count(
+            joint.compile(Objects.requireNonNullElse(step.skip(), ZERO), RowLayout.EMPTY), "SKIP");
+    long limit =
+        Ordering.count(
+            joint.compile(Objects.requireNonNull(step.limit()), RowLayout.EMPTY), "LIMIT");
+    return new Step.Order(
+        step.keys(),
+        null,
+        new Expr.Literal(LongMath.saturatedAdd(skip, limit), Position.START),
+        false);
   }
 
   private Set<String> variablesAfter(List<Step> steps) {
-    return new Program(new QueryPlan(steps, List.of()), RowLayout.EMPTY, joint.forLayouts()).layout().variables();
+    return new Program(new QueryPlan(steps, List.of()), RowLayout.EMPTY, joint.forLayouts())
+        .layout()
+        .variables();
   }
 
   /** Its keys, the branch, and the variables that the later steps use. */
@@ -134,7 +165,10 @@ final class Across {
     Set<String> used = new LinkedHashSet<>(later.columns());
     later.steps().forEach(each -> addVariables(each, used));
     used.retainAll(variables);
-    return Stream.of(Lists.transform(step.keys(), Clause.SortKey::value), List.<Expr>of(Expr.BRANCH), QueryPlanner.variables(List.copyOf(used)))
+    return Stream.of(
+            Lists.transform(step.keys(), Clause.SortKey::value),
+            List.<Expr>of(Expr.BRANCH),
+            QueryPlanner.variables(List.copyOf(used)))
         .flatMap(List::stream)
         .distinct()
         .toList();
@@ -165,13 +199,22 @@ final class Across {
    *
    * @param carrying those whose nodes take their bodies along
    */
-  private Iterator<List<Object[]>> values(Branches.Member member, List<Step> steps, List<Expr> wanted, Set<Expr> carrying) {
+  private Iterator<List<Object[]>> values(
+      Branches.Member member, List<Step> steps, List<Expr> wanted, Set<Expr> carrying) {
     List<Clause.Item> items = new ArrayList<>();
-    wanted.forEach(value -> items.add(new Clause.Item(value, VariableNames.hidden("shared" + items.size()))));
-    QueryPlan plan = new QueryPlan(with(steps, new Step.Compute(items)), Lists.transform(items, Clause.Item::name));
+    wanted.forEach(
+        value -> items.add(new Clause.Item(value, VariableNames.hidden("shared" + items.size()))));
+    QueryPlan plan =
+        new QueryPlan(
+            with(steps, new Step.Compute(items)), Lists.transform(items, Clause.Item::name));
     Context context = joint.of(member);
-    Rows rows = new Program(plan, RowLayout.EMPTY, context).results(new Object[0], context.meter().memory());
-    int[] slots = IntStream.range(0, wanted.size()).filter(slot -> carrying.contains(wanted.get(slot))).toArray();
+    Rows rows =
+        new Program(plan, RowLayout.EMPTY, context)
+            .results(new Object[0], context.meter().memory());
+    int[] slots =
+        IntStream.range(0, wanted.size())
+            .filter(slot -> carrying.contains(wanted.get(slot)))
+            .toArray();
     return carry(rows, slots, context);
   }
 
@@ -211,10 +254,14 @@ final class Across {
     Totals(Step.Aggregate step) {
       this.step = step;
       operands =
-          Stream.concat(step.keys().stream(), step.aggregates().stream().flatMap(call -> call.arguments().stream()))
+          Stream.concat(
+                  step.keys().stream(),
+                  step.aggregates().stream().flatMap(call -> call.arguments().stream()))
               .distinct()
               .toList();
-      formulas = new AggregationGroups.Formulas(step.keys(), step.aggregates(), joint, RowLayout.EMPTY.withComputed(operands));
+      formulas =
+          new AggregationGroups.Formulas(
+              step.keys(), step.aggregates(), joint, RowLayout.EMPTY.withComputed(operands));
       byColumns = ColumnGrouping.of(with(own, step), joint);
     }
 
@@ -223,26 +270,38 @@ final class Across {
           () -> {
             AggregationGroups groups = new AggregationGroups(formulas, memory, joint.meter());
             branches
-                .<Runnable>each(byColumns == null ? 1 : COLUMN_BATCHES_AHEAD, member -> additions(member, groups, memory))
+                .<Runnable>each(
+                    byColumns == null ? 1 : COLUMN_BATCHES_AHEAD,
+                    member -> additions(member, groups, memory))
                 .forEachRemaining(Runnable::run);
             return groups.finish(new Object[0]);
           });
     }
 
     /** Branches are read side by side, and added to the groups one at a time. */
-    private Iterator<Runnable> additions(Branches.Member member, AggregationGroups groups, QueryMemory memory) {
+    private Iterator<Runnable> additions(
+        Branches.Member member, AggregationGroups groups, QueryMemory memory) {
       if (byColumns != null
-          && member.columns(byColumns.scan(), byColumns.keepsMuch() ? Long.MAX_VALUE : COLUMN_ENTITIES_MAX) instanceof Iterator<CellBatch> batches) {
-        return Iterators.transform(batches, batch -> () -> byColumns.add(member.name(), batch, groups, memory));
+          && member.columns(
+                  byColumns.scan(), byColumns.keepsMuch() ? Long.MAX_VALUE : COLUMN_ENTITIES_MAX)
+              instanceof Iterator<CellBatch> batches) {
+        return Iterators.transform(
+            batches, batch -> () -> byColumns.add(member.name(), batch, groups, memory));
       } else if (step.aggregates().stream().anyMatch(Expr.Call::distinct)) {
         // The state of such an aggregate does not say what it has seen.
         Set<Expr> kept =
-            step.aggregates().stream().filter(call -> !call.name().equals("count")).map(call -> call.arguments().getFirst()).collect(Collectors.toSet());
-        return Iterators.transform(values(member, own, operands, kept), rows -> () -> rows.forEach(row -> groups.of(row).add(row)));
+            step.aggregates().stream()
+                .filter(call -> !call.name().equals("count"))
+                .map(call -> call.arguments().getFirst())
+                .collect(Collectors.toSet());
+        return Iterators.transform(
+            values(member, own, operands, kept),
+            rows -> () -> rows.forEach(row -> groups.of(row).add(row)));
       }
       Context context = joint.of(member);
       context.unfinished = step;
-      Program program = new Program(new QueryPlan(with(own, step), List.of()), RowLayout.EMPTY, context);
+      Program program =
+          new Program(new QueryPlan(with(own, step), List.of()), RowLayout.EMPTY, context);
       int keys = step.keys().size();
       int[] states = IntStream.range(keys, keys + step.aggregates().size()).toArray();
       return Iterators.transform(

@@ -1,12 +1,13 @@
 package org.branchgraph.core.query.run;
 
-import org.branchgraph.api.CellBatch;
-import org.branchgraph.core.query.graph.EditedGraph;
-import org.branchgraph.core.query.function.Environment;
-import java.util.function.Function;
 import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import org.branchgraph.api.CellBatch;
 import org.branchgraph.api.PropScan;
+import org.branchgraph.core.query.function.Environment;
+import org.branchgraph.core.query.graph.EditedGraph;
+import org.jspecify.annotations.Nullable;
+
 /** The branches of a query that reads many. */
 public interface Branches {
   /** One of them, at its snapshot. */

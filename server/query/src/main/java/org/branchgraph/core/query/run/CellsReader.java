@@ -1,24 +1,27 @@
 package org.branchgraph.core.query.run;
 
-import java.util.Arrays;
-import java.io.ByteArrayOutputStream;
-import java.nio.ByteOrder;
-import com.google.protobuf.ByteString;
-import org.branchgraph.api.Cells;
-import java.util.stream.IntStream;
-import org.branchgraph.core.runtime.Invariants;
-import java.util.List;
-import org.branchgraph.core.query.value.Meter;
-import java.lang.invoke.MethodHandles;
-import org.branchgraph.core.query.value.Null;
-import org.jspecify.annotations.Nullable;
-import java.lang.invoke.VarHandle;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import java.io.ByteArrayOutputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.branchgraph.api.Cells;
+import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.value.Null;
+import org.branchgraph.core.runtime.Invariants;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a column of props. */
 final class CellsReader {
-  private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** A longer value is never {@linkplain #packed packed}, so its length fits a byte. */
   private static final int PACKED_BYTES_MAX = 255;
@@ -91,7 +94,9 @@ final class CellsReader {
   }
 
   private int length(int row) {
-    return hasData(row) ? at(offsets, row + 1) - at(offsets, row) : kinds[row] == Cells.Kind.NULL_VALUE ? 0 : Long.BYTES;
+    return hasData(row)
+        ? at(offsets, row + 1) - at(offsets, row)
+        : kinds[row] == Cells.Kind.NULL_VALUE ? 0 : Long.BYTES;
   }
 
   /** Some cells of a row, each as its kind, length and bytes. */
@@ -104,7 +109,10 @@ final class CellsReader {
       }
       packed.write(column.kinds[row]);
       packed.write(column.length(row));
-      packed.write(column.hasData(row) ? column.data : column.numbers, column.start(row), column.length(row));
+      packed.write(
+          column.hasData(row) ? column.data : column.numbers,
+          column.start(row),
+          column.length(row));
     }
     return packed.toByteArray();
   }

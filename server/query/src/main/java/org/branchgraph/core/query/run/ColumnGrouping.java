@@ -1,21 +1,22 @@
 package org.branchgraph.core.query.run;
 
 import java.util.ArrayList;
-import org.branchgraph.api.CellBatch;
-import org.branchgraph.core.query.syntax.Expr;
-import org.branchgraph.core.query.plan.Fragment;
 import java.util.IdentityHashMap;
-import java.util.stream.IntStream;
-import org.branchgraph.core.query.plan.Leaves;
 import java.util.List;
 import java.util.Map;
-import org.branchgraph.core.query.value.Meter;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
+import org.branchgraph.api.CellBatch;
 import org.branchgraph.api.PropScan;
+import org.branchgraph.core.query.plan.Fragment;
+import org.branchgraph.core.query.plan.Leaves;
 import org.branchgraph.core.query.plan.Pushdown;
-import org.branchgraph.core.query.value.QueryMemory;
 import org.branchgraph.core.query.plan.QueryPlan;
 import org.branchgraph.core.query.plan.Step;
+import org.branchgraph.core.query.syntax.Expr;
+import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.value.QueryMemory;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Adds batches of columns to the groups of an aggregation that follows a scan. Branches mostly have
  * the same entities in the same order, so it guesses each row's group from the branch before.
@@ -63,10 +64,13 @@ final class ColumnGrouping {
   /** Null unless the steps are a scan of one type, and an aggregation of its nodes' leaves. */
   static @Nullable ColumnGrouping of(List<Step> steps, Context context) {
     // Scans leave out a root that is not in use.
-    if (!(steps.getFirst() instanceof Step.Scan(String node, String type)) || type == null || type.equals("Root")) {
+    if (!(steps.getFirst() instanceof Step.Scan(String node, String type))
+        || type == null
+        || type.equals("Root")) {
       return null;
     }
-    Pushdown plan = Pushdown.of(node, type, new QueryPlan(steps.subList(1, steps.size()), List.of()));
+    Pushdown plan =
+        Pushdown.of(node, type, new QueryPlan(steps.subList(1, steps.size()), List.of()));
     return plan.totals() instanceof Step.Aggregate step
             && step.aggregates().stream().noneMatch(Expr.Call::distinct)
             && plan.fragment().ending() instanceof Fragment.Totals totals
@@ -81,12 +85,20 @@ final class ColumnGrouping {
     meter = context.meter();
     columnOf =
         leaves.stream()
-            .mapToInt(leaf -> Leaves.readsType(leaf) ? -1 : Leaves.propOf(leaf).map(prop -> 1 + props.indexOf(prop)).orElse(0))
+            .mapToInt(
+                leaf ->
+                    Leaves.readsType(leaf)
+                        ? -1
+                        : Leaves.propOf(leaf).map(prop -> 1 + props.indexOf(prop)).orElse(0))
             .toArray();
     RowLayout layout = RowLayout.EMPTY.withComputed(leaves).withComputed(List.of(Expr.BRANCH));
     List<Expr> tests =
         fragment.conditions().stream()
-            .filter(it -> !(it instanceof Expr.HasLabels test && leaves.contains(it) && test.labels().matches(type)))
+            .filter(
+                it ->
+                    !(it instanceof Expr.HasLabels test
+                        && leaves.contains(it)
+                        && test.labels().matches(type)))
             .toList();
     conditions = context.compile(tests, layout);
     conditionLeaves = leavesIn(tests);
@@ -106,14 +118,19 @@ final class ColumnGrouping {
 
   private int[] leavesIn(List<Expr> exprs) {
     return IntStream.range(0, leaves.size())
-        .filter(leaf -> columnOf[leaf] >= 0 && exprs.stream().anyMatch(expr -> expr.contains(leaves.get(leaf)::equals)))
+        .filter(
+            leaf ->
+                columnOf[leaf] >= 0
+                    && exprs.stream().anyMatch(expr -> expr.contains(leaves.get(leaf)::equals)))
         .toArray();
   }
 
   private int plainColumn(Expr.Call call) {
     int leaf = leaves.indexOf(call.arguments().getFirst());
     boolean othersAreFixed =
-        call.arguments().stream().skip(1).allMatch(it -> it instanceof Expr.Literal || it instanceof Expr.Parameter);
+        call.arguments().stream()
+            .skip(1)
+            .allMatch(it -> it instanceof Expr.Literal || it instanceof Expr.Parameter);
     return leaf >= 0 && othersAreFixed ? columnOf[leaf] : -1;
   }
 
@@ -127,10 +144,14 @@ final class ColumnGrouping {
   }
 
   void add(String branch, CellBatch batch, AggregationGroups groups, QueryMemory memory) {
-    CellsReader[] columns = batch.getColumnsList().stream().map(CellsReader::new).toArray(CellsReader[]::new);
+    CellsReader[] columns =
+        batch.getColumnsList().stream().map(CellsReader::new).toArray(CellsReader[]::new);
     Object[] row = new Object[leaves.size() + 1];
     for (int leaf = 0; leaf < leaves.size(); leaf++) {
-      row[leaf] = leaves.get(leaf) instanceof Expr.HasLabels test ? test.labels().matches(scan.getType()) : List.of(scan.getType());
+      row[leaf] =
+          leaves.get(leaf) instanceof Expr.HasLabels test
+              ? test.labels().matches(scan.getType())
+              : List.of(scan.getType());
     }
     row[leaves.size()] = branch;
     if (keysNameBranch && !branch.equals(lastBranch)) {
@@ -163,8 +184,11 @@ final class ColumnGrouping {
     }
   }
 
-  private AggregationGroups.Group groupOf(CellsReader[] columns, int at, Object[] row, AggregationGroups groups, QueryMemory memory) {
-    if (last != null && last.next instanceof Guess guess && CellsReader.matches(guess.cells, columns, keyColumns, at)) {
+  private AggregationGroups.Group groupOf(
+      CellsReader[] columns, int at, Object[] row, AggregationGroups groups, QueryMemory memory) {
+    if (last != null
+        && last.next instanceof Guess guess
+        && CellsReader.matches(guess.cells, columns, keyColumns, at)) {
       last = guess;
       return guess.group;
     }
@@ -183,10 +207,17 @@ final class ColumnGrouping {
     return group;
   }
 
-  private void add(AggregationGroups.Group group, CellsReader[] columns, int at, Object[] row, QueryMemory memory) {
+  private void add(
+      AggregationGroups.Group group,
+      CellsReader[] columns,
+      int at,
+      Object[] row,
+      QueryMemory memory) {
     for (int i = 0; i < plainColumns.length; i++) {
       int column = plainColumns[i];
-      if (column < 0 || !columns[column].isReal(at) || !group.accumulators[i].tryAddFloat(columns[column].real(at), memory)) {
+      if (column < 0
+          || !columns[column].isReal(at)
+          || !group.accumulators[i].tryAddFloat(columns[column].real(at), memory)) {
         fill(row, argumentLeaves.get(i), columns, at);
         group.addArguments(i, valuesOf(arguments.get(i), row));
       }

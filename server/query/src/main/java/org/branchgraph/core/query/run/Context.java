@@ -1,7 +1,7 @@
 package org.branchgraph.core.query.run;
 
-import java.util.HashMap;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -116,7 +116,10 @@ final class Context {
     return writes
         ? List.of()
         : layout.computed().stream()
-            .filter(each -> (Leaves.subjectOf(each) != null && kept.containsAll(each.children())) || (isJoint() && each.equals(Expr.BRANCH)))
+            .filter(
+                each ->
+                    (Leaves.subjectOf(each) != null && kept.containsAll(each.children()))
+                        || (isJoint() && each.equals(Expr.BRANCH)))
             .toList();
   }
 
@@ -126,7 +129,10 @@ final class Context {
 
   Object parameter(Expr.Parameter parameter) {
     if (isJoint() && parameter.equals(Expr.BRANCH)) {
-      throw parameter.at().error("branch() has no value once the rows of many branches have been grouped; group by it");
+      throw parameter
+          .at()
+          .error(
+              "branch() has no value once the rows of many branches have been grouped; group by it");
     }
     return Invariants.present(parameters.get(parameter.name()), "a parameter");
   }

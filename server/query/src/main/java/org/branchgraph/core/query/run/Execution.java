@@ -42,7 +42,13 @@ public final class Execution {
    *
    * @param graph that of the environment, over a {@link JointGraph}
    */
-  public static Rows across(QueryPlan plan, Map<String, Object> parameters, Indexes indexes, EditedGraph graph, Environment environment, Branches branches) {
+  public static Rows across(
+      QueryPlan plan,
+      Map<String, Object> parameters,
+      Indexes indexes,
+      EditedGraph graph,
+      Environment environment,
+      Branches branches) {
     var joint = new Context(graph, environment, parameters, indexes, null, false);
     return new Across(plan, branches, joint).open(environment.meter().memory());
   }

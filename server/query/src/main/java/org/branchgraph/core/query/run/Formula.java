@@ -1,11 +1,11 @@
 package org.branchgraph.core.query.run;
 
-import java.util.function.UnaryOperator;
 import static org.branchgraph.core.query.value.Null.NULL;
 
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.branchgraph.core.query.error.Position;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.function.Signature;

@@ -29,7 +29,8 @@ final class Grouping {
 
   Operator distinct(Step.Distinct distinct) {
     List<Formula> keys = context.compileKeys(distinct.keys(), input);
-    List<Expr> leaves = context.isJoint() ? List.of() : context.leavesToCarry(input, distinct.keys());
+    List<Expr> leaves =
+        context.isJoint() ? List.of() : context.leavesToCarry(input, distinct.keys());
     int[] slots = leaves.stream().mapToInt(input::find).toArray();
     Prefetch prefetch = Prefetch.all(keys);
     return new Operator(
@@ -76,7 +77,9 @@ final class Grouping {
                     batch.forEach(row -> groups.of(row).add(row));
                   }
                   context.openGroups.remove(step);
-                  return context.leavesUnfinished(step) ? Lists.transform(groups.states(), List::toArray) : groups.finish(first);
+                  return context.leavesUnfinished(step)
+                      ? Lists.transform(groups.states(), List::toArray)
+                      : groups.finish(first);
                 }));
   }
 }

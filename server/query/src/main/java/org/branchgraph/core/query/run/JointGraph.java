@@ -1,24 +1,25 @@
 package org.branchgraph.core.query.run;
 
-import java.util.ArrayList;
-import org.branchgraph.core.query.graph.EditedGraph;
-import org.branchgraph.core.query.value.IntegerRange;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import com.google.common.collect.Lists;
 import java.util.Map;
-import com.google.common.collect.Maps;
-import org.branchgraph.core.query.value.Meter;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.query.graph.EditedGraph;
 import org.branchgraph.core.query.graph.NoGraph;
+import org.branchgraph.core.query.value.IntegerRange;
+import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.NodeBody;
 import org.branchgraph.core.query.value.NodeValue;
 import org.branchgraph.core.query.value.Null;
 import org.branchgraph.core.query.value.Path;
-import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.value.Relationship;
-import java.util.TreeMap;
-import java.util.function.UnaryOperator;
+
 /** The graph of rows that come from many branches. It has only the bodies that they carry. */
 public final class JointGraph extends NoGraph {
   private record Body(String type, boolean isKept, Map<String, Object> all) implements NodeBody {
@@ -39,7 +40,8 @@ public final class JointGraph extends NoGraph {
       return body;
     }
     throw new QueryError(
-        "the node " + QueryError.quote(node.id())
+        "the node "
+            + QueryError.quote(node.id())
             + " stands for that of each branch here, so only its elementId() can be read; group by the props that you need");
   }
 
@@ -53,7 +55,8 @@ public final class JointGraph extends NoGraph {
     return switch (value) {
       case NodeValue node -> new NodeValue(node.id());
       case Relationship _, Path _ ->
-          throw new QueryError("rows of many branches cannot be grouped by a relationship or path; use elementId()");
+          throw new QueryError(
+              "rows of many branches cannot be grouped by a relationship or path; use elementId()");
       default -> withParts(value, JointGraph::asKey);
     };
   }

@@ -1,13 +1,13 @@
 package org.branchgraph.core.query.run;
 
-import java.util.Collection;
-import java.util.function.Supplier;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Rows that are made as they are asked for. */
