@@ -15,9 +15,11 @@ from branchgraph.v1.query_pb2 import Cells
 
 try:
     import pyarrow as pa
-    import pyarrow.compute as pc
+    import pyarrow.compute
 except ImportError as error:
     raise ImportError("Arrow results need pyarrow: pip install 'branchgraph[arrow]'") from error
+
+_compute: Any = pyarrow.compute  # Its functions are made at run time.
 
 Column = Cells | str | None
 """Cells, or what each row of a batch has: a branch's name, or nothing."""
@@ -50,7 +52,7 @@ class Shape:
         elif column is not None:
             self._kinds |= column.kinds_present & ~(1 << Cells.NULL)
             if column.kinds_present >> Cells.INTEGER & 1 and self._exact:
-                bounds = pc.min_max(_numbers(column, Cells.INTEGER)).as_py()
+                bounds = _compute.min_max(_numbers(column, Cells.INTEGER)).as_py()
                 self._exact = max(-bounds["min"], bounds["max"]) <= _EXACT_INTEGER_MAX
             if column.HasField("items"):
                 self._items = (self._items or Shape()).note(column.items)
@@ -114,7 +116,7 @@ def _array(column: Column, type: Any, count: int) -> Any:
         return pa.nulls(count, type)
     if type == pa.float64() and kinds != 1 << Cells.REAL:
         whole = _numbers(column, Cells.INTEGER).cast(type)
-        return pc.coalesce(whole, _numbers(column, Cells.REAL))
+        return _compute.coalesce(whole, _numbers(column, Cells.REAL))
     if pa.types.is_list(type):
         items = _array(column.items, type.value_type, len(column.items.kinds))
         buffers = [_valid(column, Cells.LIST), pa.py_buffer(column.item_offsets)]
@@ -144,7 +146,7 @@ def _valid(cells: Cells, kind: int) -> Any:
         return None
     kinds = pa.py_buffer(cells.kinds)
     each = pa.Array.from_buffers(pa.uint8(), kinds.size, [None, kinds])
-    return pc.equal(each, pa.scalar(kind, pa.uint8())).buffers()[1]
+    return _compute.equal(each, pa.scalar(kind, pa.uint8())).buffers()[1]
 
 
 def _spelt(value: Any) -> str | None:

@@ -13,7 +13,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.branchgraph.api.CellBatch;
 import org.branchgraph.api.Cells;
 import org.branchgraph.api.Datum;
