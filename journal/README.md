@@ -182,6 +182,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [import](design/import.md) | An import with hashed keys and a checkpoint. *Replaced* |
 | [import-and-export-in-parts](design/import-and-export-in-parts.md) | Import and export in parts |
 | [console](design/console.md) | The web console's calls, latencies and drawing |
+| [usage-history](design/usage-history.md) | Usage and slow requests that outlast a restart |
 | [start-up](design/start-up.md) | Starting the command line sooner |
 | [constructors](design/constructors.md) | What a class is given, and one mechanism for each job |
 | [dates](design/dates.md) | Dates exist only within a query |

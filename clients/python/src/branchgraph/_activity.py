@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from datetime import datetime, timezone
 
 from branchgraph import _values
+from branchgraph._errors import InvalidArgument
 from branchgraph._nodes import Nodes
 from branchgraph.v1 import activity_pb2 as pb
 from branchgraph.v1 import settings_pb2
@@ -71,9 +72,22 @@ def find(nodes: Nodes, call: str, id: str | None, user: str | None) -> list[Acti
     return activities(report.activities)
 
 
-def past(nodes: Nodes, since: _values.Span) -> pb.UsageReport:
-    request = pb.UsageRequest(millis=_values.span_millis("since", since))
+def past(
+    nodes: Nodes,
+    since: _values.Span,
+    until: _values.Span | None = None,
+    user: str | None = None,
+    kind: str | None = None,
+) -> pb.UsageReport:
+    request = pb.UsageRequest(
+        millis=_values.span_millis("since", since),
+        until_millis=0 if until is None else _values.span_millis("until", until),
+        user=_values.text("the user", user or ""),
+        operation=_values.text("the kind", kind or ""),
+    )
     report = nodes.call("Activities/GetUsage", request, pb.UsageReport)
+    if (request.until_millis or user or kind) and not report.narrowed:
+        raise InvalidArgument("filters for `slow` need nodes of release 0.6.0")
     _warn_of(report.silent)
     return report
 

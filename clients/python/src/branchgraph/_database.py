@@ -249,9 +249,16 @@ class Database:
         users = _activity.past(self._nodes, since).users
         return [Usage(u.user, u.cpu_seconds, u.reads, u.commits, u.bytes) for u in users]
 
-    def slow(self, since: _values.Span = "12h") -> list[Activity]:
-        """The slowest requests of the last so long."""
-        return _activity.activities(_activity.past(self._nodes, since).slowest)
+    def slow(
+        self,
+        since: _values.Span = "12h",
+        *,
+        until: _values.Span | None = None,
+        user: str | None = None,
+        kind: str | None = None,
+    ) -> list[Activity]:
+        """The slowest requests between so long ago and so long ago. `kind` is an operation."""
+        return _activity.activities(_activity.past(self._nodes, since, until, user, kind).slowest)
 
     def set_quota(
         self,

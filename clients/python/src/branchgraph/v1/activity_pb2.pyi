@@ -44,22 +44,30 @@ class ActivityRequest(_message.Message):
     def __init__(self, user: _Optional[str] = ..., id: _Optional[str] = ...) -> None: ...
 
 class UsageReport(_message.Message):
-    __slots__ = ["silent", "slowest", "started", "users"]
+    __slots__ = ["narrowed", "silent", "slowest", "started", "users"]
+    NARROWED_FIELD_NUMBER: _ClassVar[int]
     SILENT_FIELD_NUMBER: _ClassVar[int]
     SLOWEST_FIELD_NUMBER: _ClassVar[int]
     STARTED_FIELD_NUMBER: _ClassVar[int]
     USERS_FIELD_NUMBER: _ClassVar[int]
+    narrowed: bool
     silent: _containers.RepeatedScalarFieldContainer[str]
     slowest: _containers.RepeatedCompositeFieldContainer[Activity]
     started: _containers.RepeatedScalarFieldContainer[str]
     users: _containers.RepeatedCompositeFieldContainer[UserUsage]
-    def __init__(self, users: _Optional[_Iterable[_Union[UserUsage, _Mapping]]] = ..., slowest: _Optional[_Iterable[_Union[Activity, _Mapping]]] = ..., silent: _Optional[_Iterable[str]] = ..., started: _Optional[_Iterable[str]] = ...) -> None: ...
+    def __init__(self, users: _Optional[_Iterable[_Union[UserUsage, _Mapping]]] = ..., slowest: _Optional[_Iterable[_Union[Activity, _Mapping]]] = ..., silent: _Optional[_Iterable[str]] = ..., started: _Optional[_Iterable[str]] = ..., narrowed: bool = ...) -> None: ...
 
 class UsageRequest(_message.Message):
-    __slots__ = ["millis"]
+    __slots__ = ["millis", "operation", "until_millis", "user"]
     MILLIS_FIELD_NUMBER: _ClassVar[int]
+    OPERATION_FIELD_NUMBER: _ClassVar[int]
+    UNTIL_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    USER_FIELD_NUMBER: _ClassVar[int]
     millis: int
-    def __init__(self, millis: _Optional[int] = ...) -> None: ...
+    operation: str
+    until_millis: int
+    user: str
+    def __init__(self, millis: _Optional[int] = ..., user: _Optional[str] = ..., operation: _Optional[str] = ..., until_millis: _Optional[int] = ...) -> None: ...
 
 class UserUsage(_message.Message):
     __slots__ = ["bytes", "commits", "cpu_seconds", "reads", "user"]

@@ -307,9 +307,16 @@ public final class Database implements AutoCloseable {
 
   /** What each user has used over the last so long, and the slowest requests. */
   public UsageReport usage(Duration since) {
-    return call(
-        ActivitiesGrpc.getGetUsageMethod(),
-        UsageRequest.newBuilder().setMillis(since.toMillis()).build());
+    return usage(UsageRequest.newBuilder().setMillis(since.toMillis()).build());
+  }
+
+  /** The same, with only some of the slowest requests. */
+  public UsageReport usage(UsageRequest request) {
+    UsageReport report = call(ActivitiesGrpc.getGetUsageMethod(), request);
+    if (!report.getNarrowed() && !request.toBuilder().clearMillis().build().toByteString().isEmpty()) {
+      throw new InvalidArgumentException("filters for `slow` need nodes of release 0.6.0");
+    }
+    return report;
   }
 
   /** Digests, compares and checks branches, at any stamps, several pages at a time. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import org.branchgraph.api.Activity;
 import org.branchgraph.api.ActivityReport;
 import org.branchgraph.api.UsageReport;
+import org.branchgraph.api.UsageRequest;
 import org.branchgraph.api.UserUsage;
 import org.branchgraph.client.Database;
 import picocli.CommandLine.Command;
@@ -80,16 +81,21 @@ final class ActivityCommands {
 
     abstract String text(UsageReport report);
 
+    UsageRequest.Builder request() {
+      return UsageRequest.newBuilder();
+    }
+
     @Override
     final void run(Database db) {
-      UsageReport report = db.usage(since);
+      UsageReport report = db.usage(request().setMillis(since.toMillis()).build());
       String started =
           report.getStartedCount() == 0
               ? ""
-              : "\n%s started in that time, and counted from then."
+              : "\n%s started in that time. One that crashed lacks what came just before."
                   .formatted(Words.count(report.getStartedCount(), "node"));
       Map<String, Object> json = ProtoJson.of(report);
       json.remove(unwanted());
+      json.remove("narrowed");
       output.result(json, text(report) + started + silent(report.getSilentList()));
     }
   }
@@ -111,6 +117,20 @@ final class ActivityCommands {
 
   @Command(name = "slow", description = "List the slowest requests.")
   static final class Slow extends OfThePast {
+    @Option(names = "--until", paramLabel = "TIME", description = "Only those from at least so long ago.")
+    private Duration until = Duration.ZERO;
+
+    @Option(names = "--user", paramLabel = "NAME", description = "Only this user's.")
+    private String user = "";
+
+    @Option(names = "--kind", paramLabel = "OPERATION", description = "Only this operation, such as commit, get or query.")
+    private String kind = "";
+
+    @Override
+    UsageRequest.Builder request() {
+      return super.request().setUntilMillis(until.toMillis()).setUser(user).setOperation(kind);
+    }
+
     @Override
     String unwanted() {
       return "users";

@@ -48,6 +48,7 @@ import org.branchgraph.core.shard.route.Peers;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.carry.Outside;
 import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.usage.Tabs;
 import org.branchgraph.core.view.InheritedCache;
 import org.jspecify.annotations.Nullable;
 
@@ -160,6 +161,7 @@ public final class Node {
       Entrance entrance = newEntrance(gateway, api);
       catalog.watch(List.of(CatalogTable.TOKENS), () -> lane.execute(entrance::recheck));
       membership.standing().watch(() -> lane.execute(entrance::recheck));
+      gateway.sessions().tabs().keepIn(host.store(), entrances.size(), Math.max(1, host.lanes().size() - 1));
       entrances.add(entrance);
     }
   }
@@ -298,6 +300,13 @@ public final class Node {
             .toList();
     membership.drain(HAND_OVER_MILLIS);
     Promise.awaitAll(clients);
+    for (Collector.LaneParts parts : laneParts) {
+      Tabs tabs = parts.gateway().sessions().tabs();
+      control.on(parts.gateway().lane(), () -> {
+ tabs.save();
+ return Done.DONE;
+ }).await();
+    }
     membership.leaveIfRetired(
         () -> entrances.forEach(each -> control.on(each.lane(), each::shut).await()));
     return Done.DONE;

@@ -17,6 +17,7 @@ import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.net.Method;
@@ -58,7 +59,7 @@ public final class ActivityApi {
             rpc,
             lanes,
             USAGE,
-            asked -> tabs.usage(asked.getMillis(), nodeName()),
+            asked -> tabs.usage(asked, nodeName()),
             UsageReports::sum);
   }
 
@@ -127,7 +128,20 @@ public final class ActivityApi {
     if (request.getMillis() <= 0) {
       throw INVALID_ARGUMENT.because("the time to look back must be positive");
     }
-    UsageRequest asked = UsageRequest.newBuilder().setMillis(request.getMillis()).build();
+    Limits.checkName("user or operation", request.getUser() + request.getOperation());
+    if (request.getUntilMillis() < 0 || request.getUntilMillis() >= request.getMillis()) {
+      throw INVALID_ARGUMENT.because("`until` must be a shorter time ago than `since`");
+    }
+    UsageRequest all = UsageRequest.newBuilder().setMillis(request.getMillis()).build();
+    UsageRequest asked =
+        all.toBuilder()
+            .setUser(request.getUser())
+            .setOperation(request.getOperation())
+            .setUntilMillis(request.getUntilMillis())
+            .build();
+    if (!asked.equals(all)) {
+      ClusterVersion.require(ClusterVersion.SINCE_0_6_0, catalog.view(), "filters for `slow`");
+    }
     UsageReport.Builder report =
         gate
             .pass(
@@ -141,7 +155,7 @@ public final class ActivityApi {
                         deadline))
             .toBuilder();
     hideQueries(caller, report.getSlowestBuilderList());
-    return report.build();
+    return report.setNarrowed(!asked.equals(all)).build();
   }
 
   private static void hideQueries(Caller caller, List<Activity.Builder> activities) {

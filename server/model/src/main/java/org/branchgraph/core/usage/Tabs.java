@@ -20,10 +20,12 @@ import org.branchgraph.api.ActivityReport;
 import org.branchgraph.api.LogRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.UsageReport;
+import org.branchgraph.api.UsageRequest;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.store.Store;
 import org.jspecify.annotations.Nullable;
 
 /** One lane's users: what they are doing there, and what they have used. */
@@ -61,7 +63,19 @@ public final class Tabs {
                 each ->
                     each.getCpuSeconds() + each.getReads() + each.getCommits() + each.getBytes()
                         > 0)
-            .toList());
+            .toList(),
+        byUser.values().stream().flatMap(tab -> tab.takeSlowest().stream()).toList());
+  }
+
+  /** Loads what this one of so many lanes had served before the node started, and stores more. */
+  public void keepIn(Store store, int laneNumber, int lanes) {
+    history.keepIn(store, laneNumber, lanes);
+  }
+
+  /** For a node that is about to stop. */
+  public void save() {
+    closePeriod();
+    history.save();
   }
 
   /** Serves a unary call on the user's tab. The calling fiber waits for it. */
@@ -101,12 +115,11 @@ public final class Tabs {
     return ((MessageLite) message).getSerializedSize();
   }
 
-  UsageReport usage(long millis, String node) {
+  UsageReport usage(UsageRequest asked, String node) {
     closePeriod();
-    List<UsageReport> periods = history.last(millis);
-    UsageReport.Builder usage = lane.offload(() -> UsageReports.sum(periods)).await().toBuilder();
+    UsageReport.Builder usage = lane.offload(history.sum(asked)::get).await().toBuilder();
     usage.getSlowestBuilderList().forEach(each -> each.setNode(node));
-    return (history.reachesBack(millis) ? usage : usage.addStarted(node)).build();
+    return (history.hasRunFor(asked.getMillis()) ? usage : usage.addStarted(node)).build();
   }
 
   /** With a reason, it cancels them, and lists only those that it could. */

@@ -10,6 +10,11 @@ public interface Task {
   /** Its branch, and its last operation and query. */
   Activity.Builder describe();
 
+  /** Equal for tasks that describe the same operation. The night asks for most of its requests. */
+  default Object operation() {
+    return describe().getOperation();
+  }
+
   /** Whether it waits for its client. */
   default boolean isIdle() {
     return false;

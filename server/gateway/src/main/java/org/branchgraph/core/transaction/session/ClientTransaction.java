@@ -149,6 +149,11 @@ final class ClientTransaction implements Task {
   }
 
   @Override
+  public Object operation() {
+    return operation;
+  }
+
+  @Override
   public boolean isIdle() {
     return !busy;
   }
