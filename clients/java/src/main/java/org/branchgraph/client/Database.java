@@ -313,7 +313,8 @@ public final class Database implements AutoCloseable {
   /** The same, with only some of the slowest requests. */
   public UsageReport usage(UsageRequest request) {
     UsageReport report = call(ActivitiesGrpc.getGetUsageMethod(), request);
-    if (!report.getNarrowed() && !request.toBuilder().clearMillis().build().toByteString().isEmpty()) {
+    if (!report.getNarrowed()
+        && !request.toBuilder().clearMillis().build().toByteString().isEmpty()) {
       throw new InvalidArgumentException("filters for `slow` need nodes of release 0.6.0");
     }
     return report;

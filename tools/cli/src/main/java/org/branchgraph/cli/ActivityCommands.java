@@ -117,13 +117,19 @@ final class ActivityCommands {
 
   @Command(name = "slow", description = "List the slowest requests.")
   static final class Slow extends OfThePast {
-    @Option(names = "--until", paramLabel = "TIME", description = "Only those from at least so long ago.")
+    @Option(
+        names = "--until",
+        paramLabel = "TIME",
+        description = "Only those from at least so long ago.")
     private Duration until = Duration.ZERO;
 
     @Option(names = "--user", paramLabel = "NAME", description = "Only this user's.")
     private String user = "";
 
-    @Option(names = "--kind", paramLabel = "OPERATION", description = "Only this operation, such as commit, get or query.")
+    @Option(
+        names = "--kind",
+        paramLabel = "OPERATION",
+        description = "Only this operation, such as commit, get or query.")
     private String kind = "";
 
     @Override

@@ -161,7 +161,10 @@ public final class Node {
       Entrance entrance = newEntrance(gateway, api);
       catalog.watch(List.of(CatalogTable.TOKENS), () -> lane.execute(entrance::recheck));
       membership.standing().watch(() -> lane.execute(entrance::recheck));
-      gateway.sessions().tabs().keepIn(host.store(), entrances.size(), Math.max(1, host.lanes().size() - 1));
+      gateway
+          .sessions()
+          .tabs()
+          .keepIn(host.store(), entrances.size(), Math.max(1, host.lanes().size() - 1));
       entrances.add(entrance);
     }
   }
@@ -302,10 +305,14 @@ public final class Node {
     Promise.awaitAll(clients);
     for (Collector.LaneParts parts : laneParts) {
       Tabs tabs = parts.gateway().sessions().tabs();
-      control.on(parts.gateway().lane(), () -> {
- tabs.save();
- return Done.DONE;
- }).await();
+      control
+          .on(
+              parts.gateway().lane(),
+              () -> {
+                tabs.save();
+                return Done.DONE;
+              })
+          .await();
     }
     membership.leaveIfRetired(
         () -> entrances.forEach(each -> control.on(each.lane(), each::shut).await()));

@@ -55,12 +55,7 @@ public final class ActivityApi {
     gate = new JobGate(rpc.lane(), heap, CALLS_AT_ONCE, CALLS_WAITING);
     tasks = new Canvass<>(rpc, lanes, TASKS, this::findHere, UsageReports::join);
     usages =
-        new Canvass<>(
-            rpc,
-            lanes,
-            USAGE,
-            asked -> tabs.usage(asked, nodeName()),
-            UsageReports::sum);
+        new Canvass<>(rpc, lanes, USAGE, asked -> tabs.usage(asked, nodeName()), UsageReports::sum);
   }
 
   public void register(Api api) {

@@ -164,7 +164,8 @@ final class UsageHistory {
                     || Ascii.equalsIgnoreCase(asked.getOperation(), request.getOperation()))
                 && (asked.getUntilMillis() == 0
                     || now - request.getBeganUnixMillis() >= asked.getUntilMillis())
-                && now - request.getBeganUnixMillis() - request.getSeconds() * 1000 < asked.getMillis();
+                && now - request.getBeganUnixMillis() - request.getSeconds() * 1000
+                    < asked.getMillis();
     return () -> UsageReports.sum(last, wanted);
   }
 }
