@@ -77,6 +77,11 @@ final class Entrance implements Frontend {
     }
 
     @Override
+    public boolean isPipelined() {
+      return session.isPipelined();
+    }
+
+    @Override
     public void meterWith(Session.Meter meter) {
       session.meterWith(meter);
     }

@@ -46,6 +46,11 @@ public interface Frontend {
      */
     void receive(byte[] frame, Runnable started);
 
+    /** Whether no caller was blocked by the last batch, nor waited for it to send the next. */
+    default boolean isPipelined() {
+      return false;
+    }
+
     void meterWith(Session.Meter meter);
 
     /** The client has given another sign of life than a batch. */

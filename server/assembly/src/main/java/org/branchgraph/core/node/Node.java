@@ -15,6 +15,7 @@ import org.branchgraph.core.access.TokenCopy;
 import org.branchgraph.core.access.Tokens;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.RevivalLog;
@@ -112,6 +113,8 @@ public final class Node {
     Lane lane = rpc.lane();
     membership.vitals().watch(lane.failingJobs());
     Catalog access = catalog.on(lane);
+    rpc.namePipelinedCallsOnce(
+        () -> ClusterVersion.isInForce(ClusterVersion.SINCE_0_6_0, access.view()));
     Router router = new Router(rpc, access, peers, GroupChanges::plannedShards);
     Sites sites = new Sites(rpc, router, () -> images.readerOn(lane), heap.heapBytes());
     Queries queries = new Queries(router, sites, heap.heapBytes(), clock);

@@ -1,6 +1,9 @@
 package org.branchgraph.server.front;
 
+import com.google.common.annotations.VisibleForTesting;
+import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.function.LongSupplier;
 import org.branchgraph.api.Requests;
 import org.branchgraph.core.node.Frontend;
@@ -20,6 +23,10 @@ final class ClientSession {
   static final int UNSENT_BYTES_MAX = 4 << 20;
 
   private static final int WAITING_BYTES_MAX = 256 << 10;
+
+  /** So much is a batch by itself, and must not stop the reading until the lane's tick. */
+  private static final int HELD_BYTES_MAX = WAITING_BYTES_MAX / 2;
+
   private static final long RENEWAL_MILLIS = 10_000;
 
   /** What carries the frames. It is called on the lane. */
@@ -43,6 +50,8 @@ final class ClientSession {
   private final Lane lane;
   private final Carrier carrier;
   private final Metrics.Session meter;
+  private final Queue<Batch> held = new ArrayDeque<>(1);
+  private final Runnable startHeld = this::releaseHeld;
   private Frontend.@Nullable Stream stream;
   private long waitingBytes;
   private boolean closed;
@@ -78,7 +87,8 @@ final class ClientSession {
                     }));
   }
 
-  private void serve(Frontend.Stream opened, @Nullable LongSupplier pings) {
+  @VisibleForTesting
+  void serve(Frontend.Stream opened, @Nullable LongSupplier pings) {
     if (closed) {
       opened.close();
       return;
@@ -113,7 +123,23 @@ final class ClientSession {
   /** Takes an encoded {@link Requests}, for which the carrier has drawn so much memory. */
   void receive(byte[] frame, long weight) {
     waitingBytes += weight;
-    lane.execute(new Batch(frame, weight));
+    Batch batch = new Batch(frame, weight);
+    if (stream != null && stream.isPipelined() && waitingBytes <= HELD_BYTES_MAX) {
+      if (held.isEmpty()) {
+        lane.onTick(startHeld);
+      }
+      held.add(batch);
+    } else {
+      releaseHeld();
+      lane.execute(batch);
+    }
+  }
+
+  /** They queue as any other, so that none overtakes an earlier one. */
+  private void releaseHeld() {
+    while (!held.isEmpty()) {
+      lane.execute(held.remove());
+    }
   }
 
   private void reply(ReplyBatch replies) {

@@ -49,6 +49,7 @@ final class ThreadLane implements Lane {
   private final Queue<Runnable> arrivals = new MpscUnboundedArrayQueue<>(1024);
   private final Queue<Runnable> ready = new ArrayDeque<>();
   private final Queue<Runnable> last = new ArrayDeque<>();
+  private final Beat beat = new Beat(ready, last);
   private final List<Runnable> preludes = new ArrayList<>();
   private final Timers timers = new Timers();
   private final FailingJobs failingJobs = new FailingJobs();
@@ -147,6 +148,25 @@ final class ThreadLane implements Lane {
   }
 
   @Override
+  public void onTick(Runnable task) {
+    if (pace.holdsRequests()) {
+      endWait();
+      beat.onTick(task);
+    } else {
+      execute(task);
+    }
+  }
+
+  @Override
+  public void atEndOfBeat(Runnable task) {
+    if (pace.ticksOnBeat()) {
+      beat.atEndOfTick(task);
+    } else {
+      Lane.super.atEndOfBeat(task);
+    }
+  }
+
+  @Override
   public void onMultipleOf(long millis, Runnable task) {
     long now = nanos();
     timers.add(now, Math.floorMod(-Math.ceilDiv(now, Timers.TICK_NANOS), millis), task);
@@ -226,17 +246,20 @@ final class ThreadLane implements Lane {
   }
 
   /**
-   * Lets work gather until the tick after the last wake-up. Only the log's packets and syncs wake
+   * Lets work gather until the next tick. Only the log's packets and syncs wake
    * it meanwhile, since each of those is a whole batch already.
    */
   private void rest() {
     long period = pace.tickNanos();
     if (ready.isEmpty() && period > 0) {
       long now = nanos();
-      long tick = (Math.floorDiv(wokeNanos, period) + 1) * period;
-      if (tick > now) {
-        rest.sleep(tick - now);
-        noteIdle(nanos() - now, tick - now);
+      long left =
+          pace.ticksOnBeat()
+              ? beat.nanosToNext(now)
+              : (Math.floorDiv(wokeNanos, period) + 1) * period - now;
+      if (left > 0) {
+        rest.sleep(left);
+        noteIdle(nanos() - now, left);
       }
     }
   }
@@ -245,6 +268,9 @@ final class ThreadLane implements Lane {
     waiting = ready.isEmpty();
     waitingSince = nanos();
     waitNanos = running ? timers.nanosToNext(waitingSince) : Long.MAX_VALUE;
+    if (running && beat.hasWaiting()) {
+      waitNanos = Math.min(waitNanos, beat.nanosToNext(waitingSince));
+    }
     // To Netty, a wait of zero is one without end.
     sockets.run(waitNanos > 0 ? waitNanos : -1);
     endWait();
@@ -274,6 +300,7 @@ final class ThreadLane implements Lane {
     preludes.forEach(Runnable::run);
     long start = nanos();
     timers.moveDue(start, ready);
+    beat.beginTurn(start, pace.ticksOnBeat() ? pace.tickNanos() : 0);
     for (Runnable task = next(); task != null; task = next()) {
       task.run();
       if (nanos() - start > TURN_NANOS) {

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.branchgraph.core.runtime.Deadline;
@@ -62,6 +63,8 @@ public final class Rpc {
   private final Int2ObjectMap<Service<?, ?>> services = new Int2ObjectOpenHashMap<>();
   private final Long2ObjectMap<Call<?>> calls = new SteadyMap<>();
   private final Relays relays;
+  private BooleanSupplier upgradeIsFinished = () -> false;
+  private boolean peersAreNew;
   private long lastCall;
 
   /** When calls are next checked for their deadlines; the maximum for never. */
@@ -86,6 +89,11 @@ public final class Rpc {
 
   public Relays relays() {
     return relays;
+  }
+
+  /** Once that says yes, calls may be {@link Pace.Urgency#PIPELINED}. */
+  public void namePipelinedCallsOnce(BooleanSupplier allNodesKnowThem) {
+    upgradeIsFinished = allNodesKnowThem;
   }
 
   public Lane lane() {
@@ -136,7 +144,7 @@ public final class Rpc {
   /** Sends the request once. Fails with {@code NO_REPLY} if no answer comes by the deadline. */
   public <Q extends MessageLite, R extends MessageLite> Promise<R> call(
       String node, int slot, Method<Q, R> method, Q request, Deadline deadline) {
-    Pace.Urgency urgency = note(lane.pace().ofClients());
+    Pace.Urgency urgency = note(urgencyOfCalls());
     if (!node.equals(self())) {
       Call<R> call = register(node, method, deadline, new Promise<>());
       int patience = Math.clamp(deadline.millisLeft(), PATIENCE_MILLIS_MIN, Integer.MAX_VALUE);
@@ -157,6 +165,15 @@ public final class Rpc {
       result.onDone(unused -> calls.remove(id));
     }
     return result;
+  }
+
+  private Pace.Urgency urgencyOfCalls() {
+    Pace.Urgency urgency = lane.pace().ofClients();
+    if (urgency != Pace.Urgency.PATIENT || !lane.pace().isPipelined()) {
+      return urgency;
+    }
+    peersAreNew = peersAreNew || upgradeIsFinished.getAsBoolean();
+    return peersAreNew ? Pace.Urgency.PIPELINED : urgency;
   }
 
   private Pace.Urgency note(Pace.Urgency urgency) {

@@ -35,6 +35,19 @@ public interface Lane extends Executor {
     execute(task);
   }
 
+  /**
+   * Queues a task for the first turn of a beat, if the lane {@linkplain Pace#holdsRequests holds
+   * requests}. Other tasks may overtake it. Call it on the lane.
+   */
+  default void onTick(Runnable task) {
+    execute(task);
+  }
+
+  /** Runs the task on the {@linkplain Pace#beatMillis beat}, last in its turn. Call it there. */
+  default void atEndOfBeat(Runnable task) {
+    onMultipleOf(pace().beatMillis(), () -> atEndOfTurn(task));
+  }
+
   /** Runs the task when {@link #nanos} next reaches a multiple of so many milliseconds. */
   default void onMultipleOf(long millis, Runnable task) {
     schedule(millis - Math.floorMod(Math.floorDiv(nanos(), 1_000_000), millis), task);

@@ -32,6 +32,11 @@ public final class Pace {
   /** With fewer calls in a window, a short tick would add more wake-ups than it saves. */
   private static final int CALLS_MIN = 200;
 
+  /** A caller on the long beat sees no answer until its entry is acknowledged, which takes longer. */
+  private static final long PIPELINED_TICK_NANOS = 2_000_000;
+
+  private static final int PIPELINED_CALLS_MIN = 70;
+
   private static final long WINDOW_NANOS = 100_000_000;
 
   /** With fewer requests in a window, a tick would gather hardly more than one. */
@@ -48,12 +53,15 @@ public final class Pace {
     /** The cluster's own work, which neither starts nor ends the gathering. */
     NEUTRAL,
     PATIENT,
-    HURRIED
+    HURRIED,
+    /** Patient, and on a lane with the long beat. Releases before 0.6.0 do not know it. */
+    PIPELINED
   }
 
   private final Demand all = new Demand(REQUESTS_MIN);
   private final Demand ofClients = new Demand(REQUESTS_MIN);
   private final Demand ofPeers = new Demand(CALLS_MIN);
+  private final Demand ofPipelinedPeers = new Demand(PIPELINED_CALLS_MIN);
   private final LongSupplier clock;
   private final LongSupplier idle;
   private int contended;
@@ -111,6 +119,7 @@ public final class Pace {
     if (urgency != Urgency.NEUTRAL) {
       long now = clock.getAsLong();
       ofPeers.note(urgency, 1, now);
+      ofPipelinedPeers.note(urgency == Urgency.PIPELINED ? urgency : Urgency.HURRIED, 1, now);
       all.note(urgency, 1, now);
     }
   }
@@ -118,6 +127,11 @@ public final class Pace {
   /** To pass on with calls. Only this lane's own clients count, or lanes would hurry each other. */
   public Urgency ofClients() {
     return ofClients.urgency(clock.getAsLong());
+  }
+
+  /** Whether most of its own clients' callers go on without waiting for their answers. */
+  public boolean isPipelined() {
+    return pipelined;
   }
 
   /** At a busy entity each transaction waits for the one before, so nothing gathers meanwhile. */
@@ -130,18 +144,41 @@ public final class Pace {
   }
 
   public boolean gathers() {
-    return contended == 0 && all.urgency(clock.getAsLong()) == Urgency.PATIENT;
+    return gathers(clock.getAsLong());
+  }
+
+  private boolean gathers(long now) {
+    return contended == 0 && all.urgency(now) == Urgency.PATIENT;
+  }
+
+  /** Whether its own clients have it gather, so that its tick is its beat. */
+  public boolean ticksOnBeat() {
+    return ticksOnBeat(clock.getAsLong());
+  }
+
+  private boolean ticksOnBeat(long now) {
+    return gathers(now) && ofClients.urgency(now) == Urgency.PATIENT;
+  }
+
+  /**
+   * Whether pipelined requests wait for the tick, though the lane is awake for its log. One that is
+   * filling could not finish them all before its entry is due.
+   */
+  public boolean holdsRequests() {
+    return pipelined && !filling && ticksOnBeat();
   }
 
   /** How far apart its wake-ups are to be; 0 if it wakes for each event. */
   public long tickNanos() {
     long now = clock.getAsLong();
-    if (contended > 0 || all.urgency(now) != Urgency.PATIENT) {
+    if (!gathers(now)) {
       return 0;
-    } else if (ofClients.urgency(now) != Urgency.PATIENT) {
-      return ofPeers.urgency(now) == Urgency.PATIENT ? SHORT_TICK_NANOS : 0;
+    } else if (ticksOnBeat(now)) {
+      return beatMillis() * 1_000_000;
+    } else if (ofPipelinedPeers.urgency(now) == Urgency.PATIENT) {
+      return PIPELINED_TICK_NANOS;
     }
-    return beatMillis() * 1_000_000;
+    return ofPeers.urgency(now) == Urgency.PATIENT ? SHORT_TICK_NANOS : 0;
   }
 
   private static final class Demand {

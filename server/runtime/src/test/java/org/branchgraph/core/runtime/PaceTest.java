@@ -47,6 +47,38 @@ class PaceTest {
   }
 
   @Test
+  void aLaneThatServesPipelinedPeersHasALongerTickUnlessManyOthersCall() {
+    for (int oneBlockedIn : new int[] {100, 2}) {
+      for (int call = 0; call < 250; call++) {
+        nanos += 1_000_000;
+        pace.notePeer(call % oneBlockedIn == 0 ? Pace.Urgency.PATIENT : Pace.Urgency.PIPELINED);
+      }
+      assertThat(pace.tickNanos()).isEqualTo(oneBlockedIn == 2 ? 0 : 2_000_000);
+      assertThat(pace.ticksOnBeat()).isFalse();
+    }
+  }
+
+  @Test
+  void requestsAreHeldOnlyOnALaneOfPipelinedCallersThatHasTimeToSpare() {
+    serve(10, 0);
+    assertThat(pace.holdsRequests()).isTrue();
+
+    pace.beginLockWait();
+    assertThat(pace.holdsRequests()).isFalse();
+    pace.endLockWait();
+
+    blocked = true;
+    serve(10, 0);
+    assertThat(pace.holdsRequests()).isFalse();
+
+    blocked = false;
+    busyShare = 0.9;
+    serve(10, 0);
+    serve(10, 0);
+    assertThat(pace.holdsRequests()).isFalse();
+  }
+
+  @Test
   void theBeatIsLongOnlyFromWhenALaneFillsUntilItHasClearlyEased() {
     blocked = true;
     double[] shares = {0.6, 0.9, 0.6, 0.3, 0.6};

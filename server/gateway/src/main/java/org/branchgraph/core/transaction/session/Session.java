@@ -66,6 +66,7 @@ public final class Session {
   private Meter meter = (requestId, operation) -> {};
   private ReplyBatch outgoing = new ReplyBatch();
   private int inFlight;
+  private boolean pipelined;
   private boolean flushDue;
   private long batchesSent;
   private long heardNanos;
@@ -127,6 +128,7 @@ public final class Session {
       greet();
     } else {
       Pace.Urgency urgency = requests.getPatient() ? Pace.Urgency.PATIENT : Pace.Urgency.HURRIED;
+      pipelined = requests.getPatient() && requests.getPipelined();
       lane.pace().noteClient(urgency, !requests.getPipelined(), requests.getRequestsCount());
     }
     for (int i = 0; i < requests.getRequestsCount(); i++) {
@@ -135,6 +137,10 @@ public final class Session {
       line.add(request, Math.max(0, travelledMillis));
     }
     line.whenStarted(started);
+  }
+
+  public boolean isPipelined() {
+    return pipelined;
   }
 
   /** Keeps its transactions open as an empty batch does, and sends nothing. */

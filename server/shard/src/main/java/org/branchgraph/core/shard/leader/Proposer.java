@@ -485,7 +485,7 @@ public final class Proposer {
       lane.execute(this::flush);
     } else if (!flushDue) {
       flushDue = true;
-      lane.onMultipleOf(lane.pace().beatMillis(), () -> lane.atEndOfTurn(this::flushOnBeat));
+      lane.atEndOfBeat(this::flushOnBeat);
     }
   }
 
