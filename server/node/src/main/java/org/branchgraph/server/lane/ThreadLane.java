@@ -246,8 +246,8 @@ final class ThreadLane implements Lane {
   }
 
   /**
-   * Lets work gather until the next tick. Only the log's packets and syncs wake
-   * it meanwhile, since each of those is a whole batch already.
+   * Lets work gather until the next tick. Only the log's packets and syncs wake it meanwhile, since
+   * each of those is a whole batch already.
    */
   private void rest() {
     long period = pace.tickNanos();

@@ -32,7 +32,9 @@ public final class Pace {
   /** With fewer calls in a window, a short tick would add more wake-ups than it saves. */
   private static final int CALLS_MIN = 200;
 
-  /** A caller on the long beat sees no answer until its entry is acknowledged, which takes longer. */
+  /**
+   * A caller on the long beat sees no answer until its entry is acknowledged, which takes longer.
+   */
   private static final long PIPELINED_TICK_NANOS = 2_000_000;
 
   private static final int PIPELINED_CALLS_MIN = 70;
