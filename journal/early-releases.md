@@ -7,7 +7,7 @@ These lists stood in the changelog. [Every fix](bugs/releases.md) is listed sepa
 ### Fixed
 
 - Acknowledged commits could be lost after a power cut, a restored folder or a rolled-back volume.
-- Damage and full disks could stop a shard. Nodes now [scrub their stores](../docs/guide/operations.md#damage), and refuse new data first.
+- Damage and full disks could stop a shard. Nodes now [scrub their stores](../docs/reference/failures.md#damage), and refuse new data first.
 - A change of leader or a split could reorder writes, apply a large delete in part, or give a false refusal.
 - Weak reads could be older than they said, and `protect` and `token revoke` did not hold on every node.
 - Large reads, frames, deletes and merges could run a node out of memory. They now share [one budget](../docs/reference/guarantees.md#overload).
@@ -18,7 +18,7 @@ These lists stood in the changelog. [Every fix](bugs/releases.md) is listed sepa
 
 ### Added
 
-- `revive` starts a shard again from its last replica when its majority is [gone for good](../docs/guide/operations.md#a-lost-majority).
+- `revive` starts a shard again from its last replica when its majority is [gone for good](../docs/reference/failures.md#a-lost-majority).
 - `diff` and `merge` can be limited to [some types or props](../docs/guide/compare-and-merge.md#some-types-or-props).
 - Branches have [owners](../docs/guide/branches.md#owners). `branch delete` takes a glob, `branch purge` frees a deleted branch's space at once, and `branch usage` shows each branch's size, rate and last write.
 - The `OutcomeUnknown` of a fork, a deletion or a similar change can be [resolved](../docs/guide/branches.md#when-something-fails), also with `branchgraph resolve`.

@@ -69,7 +69,7 @@ Replication and disks:
 
 - An acknowledged commit could be lost after a power cut if one disk lacked its last write, or when a folder was restored from a copy while a replica was moving.
 - A shard could stop for good when one node lost its disk twice, or when a replica crashed during a move and the leader then failed.
-- Damage that nobody read went unnoticed, and once read it cost the node all its data. Nodes now [scrub their stores](../../docs/guide/operations.md#damage), and fetch only the replicas that are hit.
+- Damage that nobody read went unnoticed, and once read it cost the node all its data. Nodes now [scrub their stores](../../docs/reference/failures.md#damage), and fetch only the replicas that are hit.
 - A filling disk could stop all replicas of a shard at once. Shards now refuse new data first, and go on serving reads and deletions.
 - A replica whose snapshot took over a minute to load never caught up.
 - A leader with a slow disk that was cut off from one follower kept leading, while its commits timed out.

@@ -44,6 +44,7 @@ class ArchiveIT {
     Files.copy(Path.of(System.getProperty("archive")), dir.resolve("server.tar.gz"));
     succeed("mkdir opt && tar -xf server.tar.gz -C opt --strip-components=1");
     assertThat(dir.resolve("opt/LICENSE")).content().contains("Apache License");
+    assertThat(dir.resolve("opt/docs/guide/operations.md")).exists();
     String seeds = String.join(",", address(0), address(1), address(2));
     succeed(BRANCHGRAPH + "certs --dir secrets " + seeds);
     for (int i = 0; i < 3; i++) {
