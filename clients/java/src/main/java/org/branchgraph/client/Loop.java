@@ -2,6 +2,7 @@ package org.branchgraph.client;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.grpc.netty.shaded.io.netty.channel.SingleThreadIoEventLoop;
 import io.grpc.netty.shaded.io.netty.channel.IoEventLoop;
 import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.SelectStrategy;
@@ -33,6 +34,12 @@ final class Loop {
   private static final long ROUND_MAX = MICROSECONDS.toNanos(1000);
   private static final long POLL = MICROSECONDS.toNanos(200);
 
+  /**
+   * Netty waits for the nearest whole number of milliseconds, and spins if that is none. With this
+   * added it rounds up, and a timer may be late by a millisecond.
+   */
+  private static final long ROUNDING = MICROSECONDS.toNanos(500);
+
   /** With fewer cores, polling would keep the awaited thread from running. */
   private static final int POLLS_FROM_CORES = 3;
 
@@ -50,7 +57,14 @@ final class Loop {
   Loop(ThreadFactory threads, int cores) {
     mayPoll = cores >= POLLS_FROM_CORES;
     var io = NioIoHandler.newFactory(SelectorProvider.provider(), () -> this::beginRound);
-    thread = new MultiThreadIoEventLoopGroup(1, threads, io).next();
+    thread =
+        new SingleThreadIoEventLoop(null, threads, io) {
+          @Override
+          protected long delayNanos(long now) {
+            long delay = super.delayNanos(now);
+            return delay <= 0 || delay > Long.MAX_VALUE - ROUNDING ? delay : delay + ROUNDING;
+          }
+        };
   }
 
   IoEventLoop thread() {
@@ -74,7 +88,7 @@ final class Loop {
 
   void close() {
     // Not at once: a channel that is still looking up its node's address will need its loop.
-    thread.parent().shutdownGracefully(3, 10, TimeUnit.SECONDS);
+    thread.shutdownGracefully(3, 10, TimeUnit.SECONDS);
   }
 
   // The rest is for the loop's own thread.
