@@ -3,6 +3,10 @@ package org.branchgraph.core.compare;
 import static java.util.Objects.requireNonNull;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.catalog.CatalogView;
+import java.util.function.Supplier;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
@@ -53,6 +57,14 @@ public final class ViewDiff {
 
   /** A page ends after about this long, however little it has found. */
   private static final long PAGE_MILLIS = 3000;
+
+  /** With so many shards, the round trips to one after another outweigh the reading. */
+  private static final int WIDE_FROM_SHARDS = 64;
+
+  private static final int SHARDS_AT_ONCE_MAX = 16;
+
+  /** Shards are read side by side only while they have little, so that the memory stays small. */
+  private static final int SPARSE_BYTES = 256 << 10;
 
   /** The versions of a layer above a stamp. */
   private record Stretch(Layer layer, long since) {}
@@ -133,11 +145,19 @@ public final class ViewDiff {
     Deadline enough = deadline.within(Math.min(PAGE_MILLIS, deadline.millisLeft() / 2));
     long bytes = 0;
     long lastCommit = 0;
+    int shards = 1;
     for (ByteString from = span.getFrom(); ; ) {
       int wantedNow = Math.min(RECORDS_PER_READ, limit - changes.size());
-      ChangePage more = step(Spans.between(from, span.getTo()), wantedNow, deadline);
+      ChangePage more = steps(cut(Spans.between(from, span.getTo()), shards), wantedNow, deadline);
       changes.addAll(more.list());
-      bytes += more.list().stream().mapToLong(RecordChange::bytes).sum();
+      long moreBytes = more.list().stream().mapToLong(RecordChange::bytes).sum();
+      bytes += moreBytes;
+      // No more shards than the page will probably have room for.
+      long room = (long) (limit - changes.size()) * shards / (more.list().size() + 1);
+      shards =
+          more.resume().size() == Keys.HASH_BYTES && moreBytes < SPARSE_BYTES
+              ? Math.clamp(Math.min(2 * shards, room), 1, SHARDS_AT_ONCE_MAX)
+              : 1;
       lastCommit = Math.max(lastCommit, more.lastCommit());
       from = more.resume();
       boolean moved = !from.equals(span.getFrom());
@@ -208,9 +228,62 @@ public final class ViewDiff {
         });
   }
 
-  private ChangePage step(Span span, int limit, Deadline deadline) {
-    Promise<Side> reading = router.lane().spawn(() -> side(onlyFrom, span, limit, deadline));
-    Side newer = side(onlyTo, span, limit, deadline);
+  /** The span's parts in so many shards of a wide layer. The last part has all the rest. */
+  private List<Span> cut(Span span, int shards) {
+    if (shards == 1) {
+      return List.of(span);
+    }
+    CatalogView map = router.map();
+    int layer =
+        Stream.concat(onlyTo.stream(), onlyFrom.stream())
+            .map(stretch -> stretch.layer().id())
+            .filter(id -> map.firstShardsOf(id, WIDE_FROM_SHARDS).size() == WIDE_FROM_SHARDS)
+            .findFirst()
+            .orElse(0);
+    List<Span> parts = new ArrayList<>();
+    Span rest = span;
+    while (layer != 0 && parts.size() < shards - 1) {
+      long end = map.shardAt(rest.position(layer)).getTo() - Keys.firstPosition(layer);
+      if (end > Spans.lastHash(rest)) {
+        break;
+      }
+      ByteString bound = Spans.hashes(end, Spans.HASHES).getFrom();
+      parts.add(Spans.between(rest.getFrom(), bound));
+      rest = Spans.between(bound, span.getTo());
+    }
+    parts.add(rest);
+    return parts;
+  }
+
+  /** Reads adjoining parts side by side, and keeps those that fit, up to the first that has more. */
+  private ChangePage steps(List<Span> parts, int limit, Deadline deadline) {
+    if (parts.size() == 1) {
+      return step(parts.getFirst(), limit, false, deadline);
+    }
+    int each = Math.min(limit, 2 * RECORDS_PER_READ / parts.size());
+    List<ChangePage> pages =
+        Parallel.map(router.lane(), parts, parts.size(), part -> step(part, each, true, deadline));
+    List<RecordChange> changes = new ArrayList<>();
+    long lastCommit = 0;
+    ByteString resume = ByteString.EMPTY;
+    for (int i = 0; i < pages.size() && resume.isEmpty(); i++) {
+      if (changes.size() + pages.get(i).list().size() > limit) {
+        return new ChangePage(changes, parts.get(i).getFrom(), lastCommit);
+      }
+      changes.addAll(pages.get(i).list());
+      lastCommit = Math.max(lastCommit, pages.get(i).lastCommit());
+      resume = pages.get(i).resume();
+    }
+    return new ChangePage(changes, resume, lastCommit);
+  }
+
+  /**
+   * @param abreast whether other shards are being read for the same page
+   */
+  private ChangePage step(Span span, int limit, boolean abreast, Deadline deadline) {
+    Promise<Side> reading =
+        router.lane().spawn(() -> side(onlyFrom, span, limit, abreast, deadline));
+    Side newer = side(onlyTo, span, limit, abreast, deadline);
     Side older = reading.await();
     Page to = Pages.overlay(newer.own(), older.shared());
     Page from = Pages.overlay(older.own(), newer.shared());
@@ -272,7 +345,7 @@ public final class ViewDiff {
   }
 
   /** The nearest layer's version wins. Only the last stretch can start inside a shared layer. */
-  private Side side(List<Stretch> stretches, Span span, int limit, Deadline deadline) {
+  private Side side(List<Stretch> stretches, Span span, int limit, boolean abreast, Deadline deadline) {
     if (stretches.isEmpty()) {
       return new Side(Pages.EMPTY, Pages.EMPTY);
     }
@@ -281,7 +354,7 @@ public final class ViewDiff {
     Promise<Side> reading =
         last.since() == 0
             ? Promise.of(new Side(Pages.EMPTY, Pages.EMPTY))
-            : router.lane().spawn(() -> side(last, span, limit, deadline));
+            : router.lane().spawn(() -> side(last, span, limit, abreast, deadline));
     Page upper = whole.isEmpty() ? Pages.EMPTY : overlaid(whole, span, limit, deadline);
     Side lower = reading.await();
     return new Side(Pages.overlay(upper, lower.own()), lower.shared());
@@ -299,12 +372,13 @@ public final class ViewDiff {
   }
 
   /** A superseded version lies right after its successor, so it comes without a look-up. */
-  private Side side(Stretch stretch, Span span, int limit, Deadline deadline) {
-
+  private Side side(Stretch stretch, Span span, int limit, boolean abreast, Deadline deadline) {
     long since = stretch.since();
     ScanSpec asked = stretch.layer().spec(limit, false).setSince(since).setSuperseded(true).build();
     boolean ownedOnly = Stream.of(Part.values()).filter(wanted).allMatch(Part::isOwned);
-    Page page = lookups.inTurn(() -> read(router, reader, asked, span, ownedOnly, deadline));
+    Supplier<Page> read = () -> read(router, reader, asked, span, ownedOnly, deadline);
+    // Turns keep requests from queueing at one shard.
+    Page page = abreast ? read.get() : lookups.inTurn(read);
     PageWriter own = new PageWriter();
     List<Version> superseded = new ArrayList<>();
     boolean inherits = shared.layers().size() > 1;
