@@ -1,5 +1,6 @@
 package org.branchgraph.core.cluster.status;
 
+import org.branchgraph.core.catalog.Branch;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.Collection;
@@ -118,6 +119,12 @@ public final class Census {
    */
   private static final double PROBES_PER_NODE = 5;
 
+  /**
+   * Each chunk of a sync reads its mirror's parent, and so they too meet at one shard. No client
+   * waits for them, and they need all nodes to lead, warm or not.
+   */
+  private static final double SYNC_READS_PER_NODE = 100;
+
   public final CatalogView view;
   public final Rules rules;
   private final List<NodeReport> answers;
@@ -173,12 +180,18 @@ public final class Census {
 
   /** Whether the nodes that have any work are busy, on average. */
   public boolean isBusy() {
-    return areBusy(reports.values());
+    return areBusy(reports.values())
+        && (areBusy(reports.values(), SYNC_READS_PER_NODE)
+            || view.branches().noneMatch(Branch::getMirror));
   }
 
   static boolean areBusy(Collection<NodeReport> nodes) {
+    return areBusy(nodes, PROBES_PER_NODE);
+  }
+
+  static boolean areBusy(Collection<NodeReport> nodes, double excusedReadsPerNode) {
     boolean onlyProbed =
-        nodes.stream().mapToDouble(Census::requestsLed).sum() < PROBES_PER_NODE * nodes.size()
+        nodes.stream().mapToDouble(Census::requestsLed).sum() < excusedReadsPerNode * nodes.size()
             && nodes.stream()
                 .flatMap(node -> node.getReplicasList().stream())
                 .allMatch(replica -> replica.getCommitsPerSecond() < IDLE_REQUESTS);

@@ -21,12 +21,23 @@ class CensusTest {
     assertThat(isBusyWithOneShardAtWork(600, 5000, 0)).isTrue();
   }
 
+  @Test
+  void theReadsOfASyncAreExcusedOnlyWithoutCommits() {
+    assertThat(Census.areBusy(oneShardAtWork(12, 400, 0), 100)).isFalse();
+    assertThat(Census.areBusy(oneShardAtWork(12, 400, 100), 100)).isTrue();
+    assertThat(Census.areBusy(oneShardAtWork(12, 4000, 0), 100)).isTrue();
+  }
+
   private static boolean isBusyWithOneShardAtWork(int nodes, int reads, int commits) {
+    return Census.areBusy(oneShardAtWork(nodes, reads, commits));
+  }
+
+  private static List<NodeReport> oneShardAtWork(int nodes, int reads, int commits) {
     NodeReport.Builder leader = NodeReport.newBuilder();
     leader.addReplicasBuilder().setTerm(1).setReadsPerSecond(reads).setCommitsPerSecond(commits);
     List<NodeReport> reports =
         new ArrayList<>(Collections.nCopies(nodes - 1, NodeReport.getDefaultInstance()));
     reports.add(leader.build());
-    return Census.areBusy(reports);
+    return reports;
   }
 }
