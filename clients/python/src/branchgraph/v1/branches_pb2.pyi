@@ -200,14 +200,16 @@ class PrepareRequest(_message.Message):
     def __init__(self, name: _Optional[str] = ..., incoming: bool = ..., outgoing: bool = ...) -> None: ...
 
 class PrepareState(_message.Message):
-    __slots__ = ["parts", "problems", "under_way"]
+    __slots__ = ["cold_nodes", "parts", "problems", "under_way"]
+    COLD_NODES_FIELD_NUMBER: _ClassVar[int]
     PARTS_FIELD_NUMBER: _ClassVar[int]
     PROBLEMS_FIELD_NUMBER: _ClassVar[int]
     UNDER_WAY_FIELD_NUMBER: _ClassVar[int]
+    cold_nodes: int
     parts: int
     problems: _containers.RepeatedScalarFieldContainer[str]
     under_way: bool
-    def __init__(self, under_way: bool = ..., parts: _Optional[int] = ..., problems: _Optional[_Iterable[str]] = ...) -> None: ...
+    def __init__(self, under_way: bool = ..., parts: _Optional[int] = ..., problems: _Optional[_Iterable[str]] = ..., cold_nodes: _Optional[int] = ...) -> None: ...
 
 class SetLabelsRequest(_message.Message):
     __slots__ = ["branch", "remove", "request_id", "set", "ticket"]

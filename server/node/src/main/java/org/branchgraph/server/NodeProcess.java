@@ -48,6 +48,7 @@ public final class NodeProcess {
   private final Node node;
   private final GrpcServer clients;
   private final DiskCare diskCare;
+  private final Rehearsal rehearsal;
   private final MachineNotes notes;
 
   /** Starts the node, and returns once it listens. It serves when it has found its cluster. */
@@ -149,7 +150,8 @@ public final class NodeProcess {
     generation.watch(lanes.all().getFirst());
     node = machinery.newNode(nodeSettings);
     HeapGuard.start(node.heap());
-    node.warmUpWith(new Rehearsal(folder, settings.clientTls()));
+    rehearsal = new Rehearsal(folder, settings.clientTls());
+    node.warmUpWith(rehearsal);
 
     node.carryThrough(new Outbound(settings.clientTls()));
     diskCare = new DiskCare(folder, notes, machinery, node::holdsOnlyCopy, emergencies);
@@ -254,6 +256,7 @@ public final class NodeProcess {
   private void stop(DataFolder folder) {
     LOG.info("Stopping: finishing transactions and handing over leadership");
     clients.setServing(false);
+    rehearsal.stop();
     try {
       folder.noteStopping();
     } catch (IOException e) {
@@ -267,6 +270,7 @@ public final class NodeProcess {
     clients.disconnect();
     // From here on a stop is a crash. The flush only spares the next start from replaying the log.
     store.flush();
+    rehearsal.awaitEnd();
     LOG.info("Stopped");
     // Otherwise the exit code would be the signal's, which supervisors take for a failure.
     Runtime.getRuntime().halt(0);

@@ -2,6 +2,9 @@ package org.branchgraph.server;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import static com.google.common.base.Preconditions.checkState;
+import java.util.Deque;
+import java.util.ArrayDeque;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -30,18 +33,26 @@ final class Rehearsal implements WarmUp {
   private static final Duration LOOK_PERIOD = Duration.ofSeconds(1);
 
   /** The optimizing compiler takes a method up only after thousands of calls. */
-  private static final long TRANSACTIONS_MIN = 50_000;
+  private static final long TRANSACTIONS_MIN = 45_000;
 
-  /** It is over once the compiler has worked for less than this in a few looks running. */
-  private static final long QUIET_MILLIS_PER_LOOK = 200;
+  /** Further calls add little while the compiler has a queue, and would take its processor time. */
+  private static final long BUSY_MILLIS_PER_LOOK = 700;
 
-  private static final int QUIET_LOOKS = 3;
+  /** The compiler never quite stops. It is over once the last few looks average less than this. */
+  private static final long QUIET_MILLIS_PER_LOOK = 400;
+
+  private static final int QUIET_LOOKS = 4;
+
+  /** A node that is stopping must not wait long. Its next start removes what is left. */
+  private static final long END_SECONDS_MAX = 10;
 
   /** Set on the rehearsal's thread, and so on all threads of its cluster. */
   private static final ThreadLocal<Boolean> STAGED = new InheritableThreadLocal<>();
 
   private final DataFolder folder;
   private final boolean tls;
+  private volatile boolean stopping;
+  private volatile CompletableFuture<?> running = CompletableFuture.completedFuture(false);
 
   /** Removes what a crash has left of an earlier one. */
   Rehearsal(DataFolder folder, boolean tls) throws IOException {
@@ -53,10 +64,23 @@ final class Rehearsal implements WarmUp {
   @Override
   public CompletableFuture<?> start(BooleanSupplier wanted) {
     if (Runtime.getRuntime().maxMemory() < HEAP_BYTES_MIN || folder.freeBytes() < FREE_BYTES_MIN) {
-      return CompletableFuture.completedFuture(false);
+      return CompletableFuture.failedFuture(new IllegalStateException("there is no room for it"));
     }
-    return CompletableFuture.runAsync(
-        () -> run(wanted), Thread.ofPlatform().name("rehearsal").daemon()::start);
+    running =
+        CompletableFuture.runAsync(
+            () -> run(() -> !stopping && wanted.getAsBoolean()),
+            Thread.ofPlatform().name("rehearsal").daemon()::start);
+    return running;
+  }
+
+  /** Has it end soon. */
+  void stop() {
+    stopping = true;
+  }
+
+  /** Returns once its files are gone. */
+  void awaitEnd() {
+    running.exceptionally(_ -> null).completeOnTimeout(null, END_SECONDS_MAX, SECONDS).join();
   }
 
   private void run(BooleanSupplier wanted) {
@@ -65,10 +89,11 @@ final class Rehearsal implements WarmUp {
     PrintStream log = System.err;
     System.setErr(markingStaged(log));
     STAGED.set(true);
+    boolean finished = false;
     try {
       try (var cluster = ScratchCluster.start(folder.scratch(), tls);
           var traffic = new ScratchTraffic(cluster)) {
-        awaitCompiler(traffic, () -> wanted.getAsBoolean() && secondsSince(began) < SECONDS_MAX);
+        finished = awaitCompiler(traffic, () -> wanted.getAsBoolean() && secondsSince(began) < SECONDS_MAX);
         LOG.info("Ran {} transactions; {} failed", traffic.transactions(), traffic.failures());
       } finally {
         clear();
@@ -79,17 +104,27 @@ final class Rehearsal implements WarmUp {
       STAGED.remove();
       System.setErr(log);
     }
-    LOG.info("Warmed up for {} s", secondsSince(began));
+    LOG.info("Warmed up for {} s{}", secondsSince(began), finished ? "" : ", but not fully");
+    checkState(finished, "it was cut short");
   }
 
-  private static void awaitCompiler(ScratchTraffic traffic, BooleanSupplier wanted) {
+  /** Returns whether the compiler has come to rest. */
+  private static boolean awaitCompiler(ScratchTraffic traffic, BooleanSupplier wanted) {
     CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
-    for (int quiet = 0; compiler != null && quiet < QUIET_LOOKS && wanted.getAsBoolean(); ) {
+    Deque<Long> totals = new ArrayDeque<>();
+    while (compiler != null && wanted.getAsBoolean()) {
       long before = compiler.getTotalCompilationTime();
+      totals.add(before);
       Uninterruptibles.sleepUninterruptibly(LOOK_PERIOD);
-      boolean rested = compiler.getTotalCompilationTime() - before < QUIET_MILLIS_PER_LOOK;
-      quiet = rested && traffic.transactions() >= TRANSACTIONS_MIN ? quiet + 1 : 0;
+      long total = compiler.getTotalCompilationTime();
+      traffic.giveWay(total - before > BUSY_MILLIS_PER_LOOK);
+      if (totals.size() == QUIET_LOOKS
+          && total - totals.remove() < QUIET_LOOKS * QUIET_MILLIS_PER_LOOK
+          && traffic.transactions() >= TRANSACTIONS_MIN) {
+        return true;
+      }
     }
+    return compiler == null;
   }
 
   /** The scratch cluster's founding and elections must not read as the real one's. */

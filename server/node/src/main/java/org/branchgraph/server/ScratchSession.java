@@ -2,6 +2,7 @@ package org.branchgraph.server;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -38,9 +39,9 @@ final class ScratchSession implements AutoCloseable {
   private volatile long now;
   private volatile long ownLast;
 
-  ScratchSession(FramedSocket socket, String token) throws IOException {
+  ScratchSession(FramedSocket socket, String token, int lane) throws IOException {
     this.socket = socket;
-    socket.send(OpenSession.newBuilder().setToken(token).setLane(ScratchCluster.LANES).build());
+    socket.send(OpenSession.newBuilder().setToken(token).setLane(lane).build());
     now = socket.receive().getNow();
     Thread.ofPlatform().name("scratch-session").daemon().start(this::listen);
   }
@@ -49,8 +50,12 @@ final class ScratchSession implements AutoCloseable {
     return failures.get();
   }
 
-  /** Runs each request as a transaction of its own, all in one batch. Those with edits commit. */
-  void run(Request.Builder... requests) {
+  /**
+   * Runs each request as a transaction of its own, all in one batch. Those with edits commit.
+   * Returns whether the last one's branch is best served here.
+   */
+  @CanIgnoreReturnValue
+  boolean run(Request.Builder... requests) {
     for (Request.Builder request : requests) {
       long number = numbers.incrementAndGet();
       request.setTransaction(number);
@@ -60,7 +65,9 @@ final class ScratchSession implements AutoCloseable {
         request.setLast(true);
       }
     }
-    ownLast = Math.max(ownLast, ask(requests).getCommitted().getStamp());
+    Reply last = ask(requests);
+    ownLast = Math.max(ownLast, last.getCommitted().getStamp());
+    return last.getBetterNode().isEmpty() && last.getBetterLane() == 0;
   }
 
   private void addCommit(Request.Builder request, long number) {

@@ -2,6 +2,7 @@ package org.branchgraph.server;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.grpc.Channel;
 import java.time.Duration;
@@ -50,6 +51,7 @@ final class ScratchTraffic implements AutoCloseable {
   private static final int CONTENT_BYTES_MAX = 1200;
   private static final long CALL_SECONDS = 10;
   private static final Duration USER_PAUSE = Duration.ofMillis(5);
+  private static final Duration GIVING_WAY_PAUSE = Duration.ofMillis(40);
   private static final Duration UPKEEP_PAUSE = Duration.ofSeconds(1);
 
   private final ScratchCluster cluster;
@@ -59,12 +61,14 @@ final class ScratchTraffic implements AutoCloseable {
   private final List<BranchInfo> forks = new ArrayList<>();
   private final ScratchUsers users = new ScratchUsers();
   private final AtomicLong transactions = new AtomicLong();
+  private volatile int leadingLane;
+  private volatile boolean givesWay;
 
   ScratchTraffic(ScratchCluster cluster) {
     this.cluster = cluster;
     first = cluster.connect(0);
     main = branches().getBranch(BranchName.newBuilder().setName(Charter.MAIN).build());
-    sessions = IntStream.range(0, ScratchCluster.NODES).mapToObj(cluster::openSession).toList();
+    sessions = IntStream.range(0, ScratchCluster.NODES * ScratchCluster.LANES).mapToObj(cluster::openSession).toList();
     for (int from = 0; from < ENTITIES; from += ENTITIES_PER_COMMIT) {
       Request.Builder load = begin(main, true);
       for (int i = from; i < from + ENTITIES_PER_COMMIT; i++) {
@@ -84,6 +88,11 @@ final class ScratchTraffic implements AutoCloseable {
     return transactions.get();
   }
 
+  /** Sends less, or again as much as at first. */
+  void giveWay(boolean less) {
+    givesWay = less;
+  }
+
   long failures() {
     return sessions.stream().mapToLong(ScratchSession::failures).sum();
   }
@@ -92,7 +101,7 @@ final class ScratchTraffic implements AutoCloseable {
     ScratchSession session = sessions.get(below(sessions.size()));
     BranchInfo branch = below(4) == 0 ? main : forks.get(below(FORKS));
     Request.Builder weak = begin(branch, false);
-    switch (below(16)) {
+    switch (below(18)) {
       case 0 -> transfer(session, branch);
       case 1 ->
           session.run(
@@ -106,20 +115,29 @@ final class ScratchTraffic implements AutoCloseable {
       case 3 -> session.run(get(branch), get(branch), get(branch));
       case 4 -> glance(session, branch);
       case 5, 6, 7, 8 -> session.run(get(branch));
-      case 9, 10 -> burst(session);
+      case 9, 10, 11, 12 -> burst();
       default -> session.run(weak.addAllEdits(anyEdits()));
     }
     transactions.incrementAndGet();
+    if (givesWay) {
+      Uninterruptibles.sleepUninterruptibly(GIVING_WAY_PAUSE);
+    }
   }
 
-  /** As in the night, and far cheaper for each call of the code than a lone request. */
-  private void burst(ScratchSession session) {
+  /**
+   * As in the night, to the lane that leads the forks. That is far cheaper for each call of the
+   * code than a lone request.
+   */
+  private void burst() {
+    int lane = leadingLane;
     Request.Builder[] requests = new Request.Builder[BURST];
     for (int i = 0; i < BURST; i++) {
       BranchInfo fork = forks.get(below(FORKS));
       requests[i] = toss() ? get(fork) : begin(fork, false).addAllEdits(anyEdits());
     }
-    session.run(requests);
+    if (!sessions.get(lane).run(requests)) {
+      leadingLane = (lane + 1) % sessions.size();
+    }
     transactions.addAndGet(BURST - 1);
   }
 
@@ -181,7 +199,7 @@ final class ScratchTraffic implements AutoCloseable {
 
   /** A new client, which reads more at once than a packet holds. */
   private void visit() {
-    try (ScratchSession session = cluster.openSession(below(ScratchCluster.NODES))) {
+    try (ScratchSession session = cluster.openSession(below(sessions.size()))) {
       List<String> ids = Stream.generate(ScratchTraffic::anyId).limit(ENTITIES_PER_COMMIT).toList();
       Get.Builder get = Get.newBuilder().addAllIds(ids).setContent(true).setLinks(toss());
       session.run(begin(forks.getFirst(), toss()).setGet(get));

@@ -282,9 +282,10 @@ public final class Bench {
       progress.accept(
           String.format(
               Locale.ROOT,
-              "Prepared %d parts of images in %.1f s",
+              "Prepared %d parts of images in %.1f s; %d nodes are not fully warm",
               state.getParts(),
-              Tasks.secondsSince(start)));
+              Tasks.secondsSince(start),
+              state.getColdNodes()));
     }
     team.meet("prepared");
   }

@@ -254,12 +254,19 @@ final class BranchCommand {
       if (state.getProblemsCount() > 0) {
         throw new Failure("could not build " + String.join("; nor ", state.getProblemsList()));
       }
-      output.result(
-          Map.of("prepared", name, "parts", state.getParts()),
+      String images =
           state.getParts() == 0
               ? name + " gets no image: it is small, has no forks, or is a mirror."
-              : "The forks of %s are ready. Parts of images: %s."
-                  .formatted(name, state.getParts()));
+              : "The forks of %s have their images, in %s parts.".formatted(name, state.getParts());
+      int cold = state.getColdNodes();
+      output.result(
+          Map.of("prepared", name, "parts", state.getParts(), "cold_nodes", cold),
+          cold == 0
+              ? images
+              : images
+                  + "\nNodes that have not fully warmed up: %s. They lacked time or room, or the"
+                      .formatted(cold)
+                  + " cluster is busy, and will be slower at first.");
     }
   }
 

@@ -7,7 +7,7 @@ import java.util.function.BooleanSupplier;
 @FunctionalInterface
 public interface WarmUp {
   /**
-   * Returns at once.
+   * Returns at once. The result fails if the process is left less than warm.
    *
    * @param wanted turns false if it should end early; any thread may ask
    */

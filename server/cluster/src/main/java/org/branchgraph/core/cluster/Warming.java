@@ -1,5 +1,7 @@
 package org.branchgraph.core.cluster;
 
+import com.google.common.base.Enums;
+import com.google.protobuf.StringValue;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import java.util.List;
@@ -20,9 +22,20 @@ import org.jspecify.annotations.Nullable;
  * work with the others, or when a quiet cluster prepares for a load. It lives on the control lane.
  */
 public final class Warming {
-  /** Answers whether the node is still at it. */
-  private static final Method<Empty, BoolValue> PREPARE =
-      new Method<>("cluster.warm-up", Empty.parser(), BoolValue.parser());
+  /** Answers with the name of a {@link Warmth}. */
+  private static final Method<Empty, StringValue> PREPARE =
+      new Method<>("cluster.warm-up", Empty.parser(), StringValue.parser());
+
+  /** A busy cluster warms a node up within so many reports of its pace. */
+  private static final int BUSY_REPORTS_TO_WARM = 60;
+
+  /** How far a node has got. */
+  public enum Warmth {
+    WARMING,
+    WARM,
+    /** It could not begin, was cut short, or does not answer. */
+    COLD
+  }
 
   /** A load that has just ended, such as an import, shows in the surveys for so long. */
   private static final long CALMING_MILLIS = 4000;
@@ -41,33 +54,35 @@ public final class Warming {
   private volatile State state = State.COLD;
   private boolean hasWarmerPeers = true;
   private boolean busy;
+  private volatile boolean finished;
+  private int busyReports;
 
   Warming(Rpc rpc) {
     lane = rpc.lane();
-    rpc.serve(PREPARE, (slot, request) -> BoolValue.of(prepare()));
+    rpc.serve(PREPARE, (slot, request) -> StringValue.of(prepare().name()));
   }
 
-  /** Has all cold nodes warm up, unless the cluster is busy. Returns whether some still do. */
-  public static boolean prepareAll(Rpc rpc, CatalogView view) {
+  /** Has all cold nodes warm up, unless the cluster is busy. Returns how far each has got. */
+  public static List<Warmth> prepareAll(Rpc rpc, CatalogView view) {
     if (!ClusterVersion.isInForce(ClusterVersion.SINCE_0_6_0, view)) {
-      return false;
+      return List.of();
     }
     Deadline deadline = rpc.lane().deadline(CALMING_MILLIS + 2 * POLL_MILLIS);
-    List<Promise<BoolValue>> answers =
+    List<Promise<StringValue>> answers =
         NodeRoster.present(view).stream()
             .map(
                 node ->
                     rpc.call(
                         node, Exchange.CONTROL_SLOT, PREPARE, Empty.getDefaultInstance(), deadline))
             .toList();
-    return answers.stream().anyMatch(Warming::saysUnderWay);
+    return answers.stream().map(Warming::warmthIn).toList();
   }
 
-  private static boolean saysUnderWay(Promise<BoolValue> answer) {
+  private static Warmth warmthIn(Promise<StringValue> answer) {
     try {
-      return answer.await().getValue();
+      return Enums.getIfPresent(Warmth.class, answer.await().getValue()).or(Warmth.COLD);
     } catch (Failure silent) {
-      return false;
+      return Warmth.COLD;
     }
   }
 
@@ -86,6 +101,7 @@ public final class Warming {
       return;
     }
     busy = pace == ClusterLoad.BUSY;
+    busyReports += busy && state == State.OVER && busyReports < BUSY_REPORTS_TO_WARM ? 1 : 0;
     if (busy && hasWarmerPeers) {
       start(State.JOINING);
     } else if (busy && state == State.PREPARING) {
@@ -94,7 +110,7 @@ public final class Warming {
     hasWarmerPeers = false;
   }
 
-  private boolean prepare() {
+  private Warmth prepare() {
     Deadline patience = lane.deadline(CALMING_MILLIS);
     while (busy && state == State.COLD && !patience.passed()) {
       lane.sleep(POLL_MILLIS);
@@ -102,14 +118,24 @@ public final class Warming {
     if (!busy) {
       start(State.PREPARING);
     }
-    return state == State.PREPARING;
+    if (state == State.PREPARING) {
+      return Warmth.WARMING;
+    }
+    return finished || warmUp == null || busyReports >= BUSY_REPORTS_TO_WARM
+        ? Warmth.WARM
+        : Warmth.COLD;
   }
 
   private void start(State next) {
     if (state == State.COLD && warmUp != null) {
       state = next;
-      var unused = warmUp.start(() -> state == next).whenComplete((done, error) -> stop());
+      var unused = warmUp.start(() -> state == next).whenComplete((done, error) -> end(error));
     }
+  }
+
+  private void end(@Nullable Throwable error) {
+    finished = error == null;
+    stop();
   }
 
   /** Work that has come here all the same needs the processor more, and warms the node as well. */

@@ -112,11 +112,12 @@ final class BaseLayer {
     ImagedLayers.requireKept(catalog.refresh(lane.deadline(CALL_MILLIS)), subject, stamps);
   }
 
-  Sample sample(long stamp) {
+  /** Ends early once it shows that the layer has at most so many bytes. */
+  Sample sample(long stamp, long negligibleBytes) {
     ExtractRequest.Builder nowhere =
         ExtractRequest.newBuilder().setLayout(ImageLayout.newBuilder().setStamp(stamp));
     Sample sample = new Sample(subject.getKind());
-    while (!sample.isEnough()) {
+    while (!sample.isEnough() && !sample.showsAtMost(negligibleBytes)) {
       sample.add(extract(nowhere, new HashRange(sample.next(), Spans.HASHES)));
     }
     return sample;

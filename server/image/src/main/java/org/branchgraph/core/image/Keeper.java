@@ -113,6 +113,9 @@ final class Keeper {
   /** The layer fitted the gateways' caches, and is not sampled again before. */
   private Deadline tooSmallUntil;
 
+  /** The stamp of that sample. */
+  private long tooSmallAt;
+
   Keeper(BaseLayer base, Holders holders, ImageMemory memory) {
     this.base = base;
     this.holders = holders;
@@ -175,9 +178,10 @@ final class Keeper {
     } else if (standing == null) {
       return tooSmallUntil.passed() ? anew : null;
     } else if (Directory.windowOf(standing.shape(), first) < 0) {
-      return canWiden(standing, first)
-          ? () -> widen(standing, first, ENTITIES_PER_MARK_TO_PREPARE)
-          : anew;
+      if (canWiden(standing, first)) {
+        return () -> widen(standing, first, ENTITIES_PER_MARK_TO_PREPARE);
+      }
+      return first == tooSmallAt ? null : anew;
     } else if (standing.missingParts() > 0) {
       Effort effort = inUseUntil.passed() ? Effort.ALL_NODES : Effort.GENTLE;
       return canRepair(standing) ? () -> repair(standing, effort) : () -> build(first, effort);
@@ -384,13 +388,22 @@ final class Keeper {
     }
     boolean awaited = effort == Effort.FEW_NODES;
     long beganNanos = lane.nanos();
-    Sample sample = base.sample(stamp);
-    entities = sample.layerEntities();
-    if (!awaited && image == null && sample.layerBytes() <= memory.cacheBytes()) {
+    // Forks of a time when the layer was small must not take the image from the others.
+    boolean mayDoWithout =
+        !awaited
+            && (image == null
+                || (effort == Effort.ALL_NODES && Directory.windowOf(image.shape(), stamp) < 0));
+    Sample sample = base.sample(stamp, mayDoWithout ? memory.cacheBytes() : 0);
+    if (mayDoWithout && sample.layerBytes() <= memory.cacheBytes()) {
       // Gateways read such a layer into their own caches, which are faster than any holder.
       tooSmallUntil = lane.deadline(1000 * REVIEW_SECONDS);
-      missed = 0;
-    } else if (effort != Effort.GENTLE || image != null || isBuildEarned()) {
+      tooSmallAt = stamp;
+      missed = image == null ? 0 : missed;
+      entities = image == null ? sample.layerEntities() : entities;
+      return;
+    }
+    entities = sample.layerEntities();
+    if (effort != Effort.GENTLE || image != null || isBuildEarned()) {
       KeptImage built = new KeptImage(base, holders, stamp, cut(sample), memory);
       try {
         placeAndFill(built, effort);

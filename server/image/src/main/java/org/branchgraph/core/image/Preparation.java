@@ -3,6 +3,7 @@ package org.branchgraph.core.image;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -126,7 +127,9 @@ public final class Preparation {
         });
     // After the images, since it takes all the processor time that there is.
     if (!state.getUnderWay() && new ForkPoints(view).layersWithMany().contains(base.getId())) {
-      state.setUnderWay(Warming.prepareAll(calls.rpc(), view));
+      List<Warming.Warmth> nodes = Warming.prepareAll(calls.rpc(), view);
+      state.setUnderWay(nodes.contains(Warming.Warmth.WARMING));
+      state.setColdNodes(Collections.frequency(nodes, Warming.Warmth.COLD));
       deadline.lane().sleep(state.getUnderWay() ? POLL_MILLIS : 0);
     }
     // Paces the caller's next call.

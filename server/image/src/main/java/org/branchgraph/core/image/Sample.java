@@ -14,6 +14,12 @@ final class Sample {
   private static final int ENTITIES_WANTED = 16_384;
   private static final int BYTES_MAX = 4 << 20;
 
+  private static final int SHARE_SEEN_MIN = 256;
+  private static final int CAUTION = 2;
+
+  /** A few entities that a sample may have missed by chance. */
+  private static final int UNSEEN_BYTES = 1024;
+
   /** For the sample's error. */
   private static final double HEADROOM_OF_ENTITIES = 1.04;
 
@@ -79,6 +85,15 @@ final class Sample {
 
   boolean isEnough() {
     return next == Spans.HASHES || entities >= ENTITIES_WANTED || bytes >= BYTES_MAX;
+  }
+
+  /**
+   * Whether the layer has at most so many bytes, even if the rest is far denser. The shards read all
+   * that they have, also for a stamp at which they had next to nothing.
+   */
+  boolean showsAtMost(long layerBytesMax) {
+    return next >= Spans.HASHES / SHARE_SEEN_MIN
+        && CAUTION * scaled(recordBytes + UNSEEN_BYTES) <= layerBytesMax;
   }
 
   void add(Extract extract) {

@@ -114,6 +114,43 @@ class PreparedImageTest {
   }
 
   @Test
+  void theCommandCountsNodesWhoseWarmUpWasCutShort() {
+    Seeds.run(
+        1,
+        world -> {
+          River river = River.withRoomForEntities(world, HOUR);
+          SimNode cold = world.pick(river.cluster.nodes());
+          cold.warmUpWith(_ -> CompletableFuture.failedFuture(new IllegalStateException()));
+          world.sleep(10_000);
+          cold.stop();
+          cold.start();
+          world.sleep(10_000);
+          forkMany(river, "night");
+
+          assertThat(prepare(river, "main").getColdNodes()).isEqualTo(1);
+        });
+  }
+
+  @Test
+  void forksOfAnEmptyPastLeaveTheImageToTheOthers() {
+    Seeds.run(
+        1,
+        world -> {
+          River river = River.withRoomForEntities(world, HOUR);
+          SimBranch fork = forkMany(river, "night").getFirst();
+          prepare(river, "main");
+          List<String> names = IntStream.range(0, MANY).mapToObj(i -> "empty" + i).toList();
+          SimBranch empty = river.main.forkMany(names, river.emptyAt).getFirst();
+          prepare(river, "main");
+
+          List<String> scanned = calleesOf(river, ImageCalls.EXTRACT);
+          assertThat(servedShare(river, fork)).isGreaterThan(0.9);
+          assertThat(scanned).isEmpty();
+          assertThat(empty.<List<?>>read(SimTransaction::scan)).hasSize(1);
+        });
+  }
+
+  @Test
   void theCommandSaysWhyThereIsNoImage() {
     Seeds.run(
         1,

@@ -37,6 +37,7 @@ final class River {
   final World world;
   final SimCluster cluster;
   final SimBranch main;
+  final long emptyAt;
   private final Set<String> changed = new LinkedHashSet<>();
   private int serial;
 
@@ -57,7 +58,7 @@ final class River {
     IntStream.range(0, NODES).forEach(unused -> cluster.addNode());
     cluster.awaitHealthy();
     main = cluster.client().branch("main");
-    main.write(this::create);
+    emptyAt = main.write(this::create) - 1;
   }
 
   static River withRoomForEntities(World world, long retentionMillis) {
