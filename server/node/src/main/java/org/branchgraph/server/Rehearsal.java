@@ -1,10 +1,8 @@
 package org.branchgraph.server;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import static com.google.common.base.Preconditions.checkState;
-import java.util.Deque;
-import java.util.ArrayDeque;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -15,6 +13,8 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.branchgraph.core.cluster.WarmUp;
@@ -93,7 +93,9 @@ final class Rehearsal implements WarmUp {
     try {
       try (var cluster = ScratchCluster.start(folder.scratch(), tls);
           var traffic = new ScratchTraffic(cluster)) {
-        finished = awaitCompiler(traffic, () -> wanted.getAsBoolean() && secondsSince(began) < SECONDS_MAX);
+        finished =
+            awaitCompiler(
+                traffic, () -> wanted.getAsBoolean() && secondsSince(began) < SECONDS_MAX);
         LOG.info("Ran {} transactions; {} failed", traffic.transactions(), traffic.failures());
       } finally {
         clear();

@@ -150,12 +150,16 @@ final class ScratchCluster implements Closeable, RaftReplication.Alarms {
     }
   }
 
-  /** An admin's session with one of all the nodes' lanes. It closes with the cluster at the latest. */
+  /**
+   * An admin's session with one of all the nodes' lanes. It closes with the cluster at the latest.
+   */
   synchronized ScratchSession openSession(int lane) {
     try {
       Path authority = tls ? credentials.resolve(Certificates.AUTHORITY) : null;
       return new ScratchSession(
-          parts.register(new FramedSocket(entrances.get(lane / LANES), authority)), token, 1 + lane % LANES);
+          parts.register(new FramedSocket(entrances.get(lane / LANES), authority)),
+          token,
+          1 + lane % LANES);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

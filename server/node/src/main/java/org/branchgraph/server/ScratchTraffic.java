@@ -68,7 +68,10 @@ final class ScratchTraffic implements AutoCloseable {
     this.cluster = cluster;
     first = cluster.connect(0);
     main = branches().getBranch(BranchName.newBuilder().setName(Charter.MAIN).build());
-    sessions = IntStream.range(0, ScratchCluster.NODES * ScratchCluster.LANES).mapToObj(cluster::openSession).toList();
+    sessions =
+        IntStream.range(0, ScratchCluster.NODES * ScratchCluster.LANES)
+            .mapToObj(cluster::openSession)
+            .toList();
     for (int from = 0; from < ENTITIES; from += ENTITIES_PER_COMMIT) {
       Request.Builder load = begin(main, true);
       for (int i = from; i < from + ENTITIES_PER_COMMIT; i++) {

@@ -1,9 +1,8 @@
 package org.branchgraph.core.cluster;
 
 import com.google.common.base.Enums;
-import com.google.protobuf.StringValue;
-import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
+import com.google.protobuf.StringValue;
 import java.util.List;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClusterVersion;

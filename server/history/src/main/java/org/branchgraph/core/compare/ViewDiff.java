@@ -3,10 +3,6 @@ package org.branchgraph.core.compare;
 import static java.util.Objects.requireNonNull;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
-import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.runtime.Parallel;
-import org.branchgraph.core.catalog.CatalogView;
-import java.util.function.Supplier;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
@@ -19,8 +15,11 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.PageWriter;
@@ -33,6 +32,7 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.UsersCommits;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.shard.route.Router;
@@ -255,7 +255,9 @@ public final class ViewDiff {
     return parts;
   }
 
-  /** Reads adjoining parts side by side, and keeps those that fit, up to the first that has more. */
+  /**
+   * Reads adjoining parts side by side, and keeps those that fit, up to the first that has more.
+   */
   private ChangePage steps(List<Span> parts, int limit, Deadline deadline) {
     if (parts.size() == 1) {
       return step(parts.getFirst(), limit, false, deadline);
@@ -345,7 +347,8 @@ public final class ViewDiff {
   }
 
   /** The nearest layer's version wins. Only the last stretch can start inside a shared layer. */
-  private Side side(List<Stretch> stretches, Span span, int limit, boolean abreast, Deadline deadline) {
+  private Side side(
+      List<Stretch> stretches, Span span, int limit, boolean abreast, Deadline deadline) {
     if (stretches.isEmpty()) {
       return new Side(Pages.EMPTY, Pages.EMPTY);
     }

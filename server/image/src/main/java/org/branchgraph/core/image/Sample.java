@@ -88,8 +88,8 @@ final class Sample {
   }
 
   /**
-   * Whether the layer has at most so many bytes, even if the rest is far denser. The shards read all
-   * that they have, also for a stamp at which they had next to nothing.
+   * Whether the layer has at most so many bytes, even if the rest is far denser. The shards read
+   * all that they have, also for a stamp at which they had next to nothing.
    */
   boolean showsAtMost(long layerBytesMax) {
     return next >= Spans.HASHES / SHARE_SEEN_MIN
