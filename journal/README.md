@@ -98,7 +98,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | --- | --- |
 | [record-tables](design/record-tables.md) | Keeping the graph's records in tables of our own |
 | [content-packs](design/content-packs.md) | Content in files by shard, and snapshots that are written once |
-| [loading-by-files](design/loading-by-files.md) | Filling an empty branch without the log, at one stamp. Built on a branch, and not released |
+| [loading-by-files](design/loading-by-files.md) | Filling an empty branch without the log, at one stamp |
 | [index-cache](design/index-cache.md) | Keeping the tables' indexes where the kernel cannot take them |
 | [store](design/store.md) | RocksDB without its own log, and repacking content |
 | [store-upkeep](design/store-upkeep.md) | Back-pressure, paced compactions and faster repair |

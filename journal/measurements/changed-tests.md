@@ -729,3 +729,4 @@ A model that wrote none of these changes read them all.
 | --- | --- | --- |
 | `TrueValuesTest.numbersSortExactlyWithNanAboveThem` | Null comes first in descending order | As strict. Columns now sort as `ORDER BY` does |
 | `LargeClusterTest` | One of the 999 running nodes is slow | Stricter |
+| `PartsTest.aFileThatChangesWhileItsPartWaitsIsRefused` | The refused import now leaves only root, where it left an entity too, since parts [load by files](../design/loading-by-files.md). Stricter |

@@ -34,6 +34,7 @@ import org.branchgraph.api.CompareGrpc;
 import org.branchgraph.api.DeleteBranchesRequest;
 import org.branchgraph.api.ListBranchesRequest;
 import org.branchgraph.api.ListQuotasRequest;
+import org.branchgraph.api.LoadsGrpc;
 import org.branchgraph.api.MergeProgress;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
@@ -69,7 +70,10 @@ public final class Database implements AutoCloseable {
   /** A sync or backup always has calls under way, so every crash hits some. */
   private static final ImmutableSet<String> CHUNK_SERVICES =
       ImmutableSet.of(
-          SyncSourceGrpc.SERVICE_NAME, SyncTargetGrpc.SERVICE_NAME, CarrierGrpc.SERVICE_NAME);
+          SyncSourceGrpc.SERVICE_NAME,
+          SyncTargetGrpc.SERVICE_NAME,
+          CarrierGrpc.SERVICE_NAME,
+          LoadsGrpc.SERVICE_NAME);
 
   private static final int INSPECTOR_THREADS = 8;
   private static final SecureRandom RANDOM = new SecureRandom();

@@ -235,7 +235,7 @@ public final class RaftReplication implements Replication, Closeable {
     machine.follow(null);
     if (machine.appliedIndex() > 0) {
       EntryLog entries = log(group);
-      Applier applier = new Applier(entries, machine);
+      Applier applier = new Applier(entries, machine).forced();
       while (applier.applyUpTo(entries.lastIndex(), false)) {
         member.driver().lane().sleep(0);
       }

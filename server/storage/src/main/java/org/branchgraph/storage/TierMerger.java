@@ -4,6 +4,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,11 @@ final class TierMerger implements AutoCloseable {
 
   /** Smaller tiers count as this large, since they cost a read as much as any. */
   private static final long TIER_BYTES_MIN = 256 << 10;
+
+  /** Smaller pieces are merged all the same, so that the files stay few. */
+  private static final int MOVED_PER_TABLE_MAX = 32;
+
+  private static final int PIECES_TRIED_MAX = 64;
 
   private static final double DEAD_SHARE_MAX = 1 / 3.0;
   private static final int FREE_BYTES_PER_WRITTEN = 4;
@@ -101,7 +108,7 @@ final class TierMerger implements AutoCloseable {
     List<Tier> tiers = records.tiers();
     boolean done =
         tiers.isEmpty()
-            || (merge(tiers.getFirst().number(), tiers.getLast().number(), keys)
+            || (merge(tiers.getFirst().number(), tiers.getLast().number(), keys, false)
                 && rewriteDeadTables());
     records.flush();
     return done;
@@ -119,7 +126,7 @@ final class TierMerger implements AutoCloseable {
           dueAmong(records.tiers().stream().filter(tier -> tier.number() >= oldest).toList());
       if (tiers.isEmpty()) {
         return true;
-      } else if (!merge(tiers.getFirst().number(), tiers.getLast().number(), Interval.ALL)) {
+      } else if (!merge(tiers.getFirst().number(), tiers.getLast().number(), Interval.ALL, true)) {
         return false;
       }
     }
@@ -155,7 +162,7 @@ final class TierMerger implements AutoCloseable {
 
   /** No other tier may be merged meanwhile, as that could take this one along. */
   private boolean rewrite(long tier, Interval keys) throws IOException {
-    for (Interval left = keys; !left.isEmpty(); left = step(tier, tier, left)) {
+    for (Interval left = keys; !left.isEmpty(); left = step(tier, tier, left, false)) {
       if (!mayStep(left)) {
         return false;
       }
@@ -164,8 +171,9 @@ final class TierMerger implements AutoCloseable {
   }
 
   /** Into the oldest of the tiers. */
-  private boolean merge(long newest, long oldest, Interval keys) throws IOException {
-    for (Interval left = keys; !left.isEmpty(); left = step(newest, oldest, left)) {
+  private boolean merge(long newest, long oldest, Interval keys, boolean mayMove)
+      throws IOException {
+    for (Interval left = keys; !left.isEmpty(); left = step(newest, oldest, left, mayMove)) {
       // The tiers that arrive during a long merge must not pile up.
       if (!mergeDue(newest + 1) || !mayStep(left)) {
         return false;
@@ -183,11 +191,45 @@ final class TierMerger implements AutoCloseable {
     return !closed && freeBytes.getAsLong() >= room;
   }
 
+  /**
+   * The first large piece among the keys that has its range to itself, as the sorted runs of a load
+   * have. It need not be written again.
+   */
+  private @Nullable Piece firstAlone(List<Tier> tiers, Interval keys) {
+    return tiers.stream()
+        .flatMap(tier -> tier.pieces().stream().map(piece -> Map.entry(tier.number(), piece)))
+        .filter(own -> own.getValue().bytes() >= tableBytes / MOVED_PER_TABLE_MAX)
+        .filter(own -> keys.encloses(own.getValue().keys()))
+        .sorted(Comparator.comparing(own -> own.getValue().keys().from(), Arrays::compareUnsigned))
+        .limit(PIECES_TRIED_MAX)
+        .filter(
+            own ->
+                tiers.stream()
+                    .filter(other -> other.number() != own.getKey())
+                    .allMatch(other -> other.read(own.getValue().keys(), true).key == null))
+        .map(Map.Entry::getValue)
+        .findFirst()
+        .orElse(null);
+  }
+
   /** Returns the keys that are left. */
-  private Interval step(long newest, long oldest, Interval keys) throws IOException {
+  private Interval step(long newest, long oldest, Interval left, boolean mayMove)
+      throws IOException {
     TierLayout layout = records.holdForMerge();
     isMerging = true;
     try {
+      List<Tier> merging =
+          layout.tiers.stream()
+              .filter(tier -> tier.number() >= oldest && tier.number() <= newest)
+              .toList();
+      Piece alone = mayMove ? firstAlone(merging, left) : null;
+      Interval keys = alone == null ? left : left.endingAt(alone.keys().from());
+      if (alone != null && merging.stream().allMatch(tier -> tier.read(keys, true).key == null)) {
+        // As for a new table, whose writer's hold goes to the tiers.
+        alone.table().hold();
+        records.replace(newest, oldest, left.endingAt(alone.keys().to()), alone, _ -> {});
+        return left.startingAt(alone.keys().to());
+      }
       List<SortedSource> sources = new ArrayList<>();
       List<Tier> older = new ArrayList<>();
       for (Tier tier : layout.tiers) {
@@ -202,7 +244,7 @@ final class TierMerger implements AutoCloseable {
       Piece piece = records.write(merged, older, tableBytes, rests);
       byte[] reached = merged.key == null ? keys.to() : merged.key;
       records.replace(newest, oldest, keys.endingAt(reached), piece, _ -> {});
-      return keys.startingAt(reached);
+      return left.startingAt(reached);
     } finally {
       isMerging = false;
       layout.release();

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -22,6 +23,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.branchgraph.core.store.Batch;
@@ -177,6 +179,30 @@ class TieredRecordsTest {
       free.set(4 * TABLE_BYTES);
       assertThat(store.reclaim(ALL)).isTrue();
       assertThat(tableBytes()).isLessThan(full / 20);
+      compare(store.scan(ALL), ALL, model, 0);
+    }
+  }
+
+  @Test
+  void tablesThatOverlapNothingAreMergedWithoutBeingWrittenAgain() throws IOException {
+    List<Integer> positions = new ArrayList<>(IntStream.range(0, 40).boxed().toList());
+    Collections.shuffle(positions, random);
+    try (RocksStore store = open(16 << 20)) {
+      for (int position : positions) {
+        Batch batch = new Batch();
+        for (int i = 0; i < 50; i++) {
+          byte[] value = new byte[100];
+          random.nextBytes(value);
+          batch.put(Column.GRAPH, key(position, i, 1), value);
+        }
+        store.write(batch);
+        store.flush();
+        apply(batch, model);
+      }
+      assertThat(store.reclaim(KeyRange.ofPositions(Column.GRAPH, 50, 51))).isTrue();
+      assertThat(tables()).hasSize(positions.size());
+    }
+    try (RocksStore store = open(16 << 20)) {
       compare(store.scan(ALL), ALL, model, 0);
     }
   }

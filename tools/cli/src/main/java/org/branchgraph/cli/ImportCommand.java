@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.branchgraph.client.Branch;
+import org.branchgraph.client.BulkLoads;
 import org.branchgraph.client.Database;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.files.ImportOptions;
@@ -326,9 +327,17 @@ final class ImportCommand extends BulkCommand {
     options.textColumns = names;
   }
 
+  @Option(
+      names = "--abandon",
+      description = "Undo what a stopped import has loaded into an empty branch, and free it.")
+  private boolean abandon;
+
   @Override
   void checkOptions() {
-    if (options.entities.isEmpty() && options.links.isEmpty()) {
+    boolean hasFiles = !options.entities.isEmpty() || !options.links.isEmpty();
+    if (abandon && hasFiles) {
+      throw new Failure("--abandon takes no files");
+    } else if (!abandon && !hasFiles) {
       throw new Failure("nothing to import; pass --entities FILE, --links FILE, or both");
     }
     Limits.checkName("type", options.type);
@@ -366,7 +375,13 @@ final class ImportCommand extends BulkCommand {
   @Override
   void run(Database db) throws IOException {
     Branch target = message.on(branch.in(db));
-    if (part != null) {
+    if (abandon) {
+      boolean undone = BulkLoads.abandon(target);
+      output.result(
+          Map.of("undone", undone),
+          undone ? "The load is undone." : "No import is loading the branch.");
+      return;
+    } else if (part != null) {
       runPart(target, Part.parse(part));
       return;
     }

@@ -78,7 +78,7 @@ class DenialTest {
               + " BeginChange ListUsage Match Log GetCommit ListActivity Cancel GetUsage",
           WRITER,
           "Fork ForkWithLabels SetLabels DeleteBranches DeleteBranch UndeleteBranch AlterBranch CreateTag DeleteTag Merge RunPass Plan"
-              + " Release ResolveChange SendChunks ChangeIndex Prepare",
+              + " Release ResolveChange SendChunks ChangeIndex Prepare BeginLoad AddRows EndLoad",
           ADMIN,
           "CreateToken ListTokens RevokeToken RetireNode SplitShard MoveReplica Restore ForgetPartner"
               + " PurgeBranch DeclareLost ReviveShards AcceptBranches FetchChunks SetQuota ListQuotas SetRetention FinishUpgrade",

@@ -142,7 +142,7 @@ class PartsTest {
 
     assertThatThrownBy(() -> PartImporter.run(branch, options(), "", new Part(1, 2), whileWaiting))
         .hasMessageContainingAll("a.csv", "written to during the import");
-    assertThat(branch.digest().entities()).isEqualTo(2);
+    assertThat(branch.digest().entities()).isOne();
   }
 
   @Test

@@ -162,10 +162,17 @@ final class FileLoader {
   }
 
   private BadFileException secondRow(Change row) {
-    return file.error(
-        row.line(),
-        "the id %s has another row too, and parts cannot join rows; make them one, or import without --part"
-            .formatted(quote(row.edit().getCreate().getId())));
+    return file.error(row.line(), secondRow(row.edit().getCreate().getId()));
+  }
+
+  static String secondRow(String id) {
+    return "the id %s has another row too, and parts cannot join rows; make them one, or import without --part"
+        .formatted(quote(id));
+  }
+
+  static String missingEnd(String id) {
+    return "%s is in none of the entity files; run this part again with --missing skip to leave out such links"
+        .formatted(quote(id));
   }
 
   /** An entity that an earlier run has released may have been collected since. */
@@ -212,12 +219,7 @@ final class FileLoader {
       JoinedEnds.examine(ends, _ -> false, workspace, refusals);
     }
     if (refusals.count() == 0 && file.options().missing != Missing.SKIP) {
-      ends.forEach(
-          end ->
-              refusals.offer(
-                  end,
-                  "%s is in none of the entity files; run this part again with --missing skip to leave out such links"
-                      .formatted(quote(end.name()))));
+      ends.forEach(end -> refusals.offer(end, missingEnd(end.name())));
     }
     refusals.ifAny(
         (end, cause) -> {

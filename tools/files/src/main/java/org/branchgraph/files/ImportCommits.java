@@ -9,13 +9,19 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.branchgraph.api.CommitInfo;
 import org.branchgraph.api.ImportMarks;
+import org.branchgraph.api.LoadState;
 import org.branchgraph.api.LogRequest;
 import org.branchgraph.client.AlreadyExistsException;
 import org.branchgraph.client.Branch;
+import org.branchgraph.client.BulkLoads;
 import org.branchgraph.client.ConflictException;
 import org.branchgraph.client.ExpiredException;
 import org.branchgraph.client.Isolation;
+import org.branchgraph.client.NotFoundException;
 import org.branchgraph.client.Transaction;
+import org.branchgraph.pump.BulkLoad;
+import org.branchgraph.pump.LoadSpool;
+import org.branchgraph.pump.Workers;
 
 /**
  * The commits of one import, over all its runs. Each is marked with the stamp at which the import
@@ -74,6 +80,41 @@ final class ImportCommits {
         this::note);
   }
 
+  /** Writes the rows as one commit. False, with nothing written, if the branch must get commits. */
+  boolean load(LoadSpool rows, Progress progress) {
+    marked();
+    BulkLoad load = bulkLoad();
+    LoadState state;
+    try {
+      state = load.beginAnew(markedMessage());
+    } catch (AlreadyExistsException anotherImportLoads) {
+      return false;
+    }
+    if (state.getPhase() == LoadState.Phase.OPEN) {
+      progress.begin("bytes sent", rows.bytes());
+      state = load.send(rows, Workers.threads(PartLoad.CALLS_AT_ONCE), progress::add);
+    }
+    if (state.getPhase() == LoadState.Phase.OPEN) {
+      state = load.commit(rows.entities(), rows.links());
+    }
+    return state.getPhase() == LoadState.Phase.COMMITTED && note(state.getStamp());
+  }
+
+  /** The load of an interrupted run keeps the branch from being read. */
+  void endEarlierLoad() {
+    try {
+      if (isResumed) {
+        bulkLoad().undo();
+      }
+    } catch (NotFoundException e) {
+      // That run had none.
+    }
+  }
+
+  private synchronized BulkLoad bulkLoad() {
+    return BulkLoads.into(branch, tag + " " + began);
+  }
+
   /** Call it after the last commit. The range is empty if the import has written nothing. */
   Range end(Consumer<String> untag) {
     if (began().isEmpty()) {
@@ -126,10 +167,13 @@ final class ImportCommits {
             Retry.patiently(this::tagged); // An earlier try, or the same import elsewhere, made it.
       }
     }
-    return branch.withMessage(
-        replacesAll
-            ? ImportMarks.markedAsReplacingAll(message, began)
-            : ImportMarks.marked(message, began));
+    return branch.withMessage(markedMessage());
+  }
+
+  private synchronized String markedMessage() {
+    return replacesAll
+        ? ImportMarks.markedAsReplacingAll(message, began)
+        : ImportMarks.marked(message, began);
   }
 
   private long tagged() {

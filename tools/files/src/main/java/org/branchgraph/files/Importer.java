@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.branchgraph.client.Branch;
+import org.branchgraph.client.BulkLoads;
 import org.branchgraph.client.ConflictException;
 import org.branchgraph.client.DeniedException;
 import org.branchgraph.client.InvalidArgumentException;
@@ -67,6 +68,7 @@ public final class Importer {
       throws IOException {
     var progress = new Progress(progressLines);
     var importer = new Importer(branch, options, progress);
+    importer.commits.endEarlierLoad();
     for (int plans = 1; ; plans++) {
       Stopwatch planning = Stopwatch.createStarted();
       try {
@@ -96,11 +98,15 @@ public final class Importer {
         workspace.tag(tag);
         progress.note("the branch has the tag %s until this import is finished".formatted(tag));
       }
-      write(plan);
+      boolean isLoaded =
+          plan.creations() >= BulkLoads.ROWS_MIN
+              && Ledger.isEmpty(branch)
+              && new PlanWriter(plan, commits, progress).load(scratch);
+      write(plan, isLoaded);
       if (tagged) {
         untag(tag);
       }
-      long attached = options.attach ? new Attacher(workspace, commits, progress).attach(plan) : 0;
+      long attached = options.attach ? attach(plan, workspace, isLoaded) : 0;
       ImportCommits.Range range = commits.end(this::untag);
       return new Result(
           plan.entities.sum(),
@@ -124,11 +130,18 @@ public final class Importer {
     }
   }
 
-  private void write(Plan plan) {
+  private long attach(Plan plan, Workspace workspace, boolean isLoaded) {
+    // A client's weak reads see its own commits, but not its loads.
+    try (Workspace later = isLoaded ? new Workspace(branch) : null) {
+      return new Attacher(later == null ? workspace : later, commits, progress).attach(plan);
+    }
+  }
+
+  private void write(Plan plan, boolean isLoaded) {
     removed = Math.max(removed, plan.removed.sum());
     deleted = Math.max(deleted, plan.deleted.sum());
     try {
-      if (!new PlanWriter(plan, commits, progress).write()
+      if (!new PlanWriter(plan, commits, progress).write(isLoaded)
           || !plan.premises.postponedListsHold(branch)
           || (plan.removed.sum() + plan.deleted.sum() > 0 && !plan.listedRows.areOn(branch))) {
         throw new ConflictException("others have changed what the import had read");

@@ -76,14 +76,20 @@ final class JoinedEnds {
         ends.stream().flatMap(end -> parts(end.name()).stream()).distinct().toList();
     Lists.partition(parts, BATCH_IDS).forEach(some -> stored.addAll(graph.entities(some).keySet()));
     for (Fact end : ends) {
-      if (parts(end.name()).size() > 1 && areIds(parts(end.name()), inFiles.or(stored::contains))) {
-        String separator = separator(end.name());
-        refusals.offer(
-            end,
-            "%s is no entity's id, and may be a list of several; pass --split-ends %s if it is, or --split-ends none if it is one id"
-                .formatted(quote(end.name()), separator.equals(" ") ? "space" : quote(separator)));
+      if (isList(end.name(), inFiles.or(stored::contains))) {
+        refusals.offer(end, advice(end.name()));
       }
     }
+  }
+
+  static boolean isList(String end, Predicate<String> isId) {
+    return parts(end).size() > 1 && areIds(parts(end), isId);
+  }
+
+  static String advice(String end) {
+    String separator = separator(end);
+    return "%s is no entity's id, and may be a list of several; pass --split-ends %s if it is, or --split-ends none if it is one id"
+        .formatted(quote(end), separator.equals(" ") ? "space" : quote(separator));
   }
 
   /** Some may lie outside a table that is an excerpt, if they look like those that do not. */
@@ -93,7 +99,7 @@ final class JoinedEnds {
     return alike ? parts.stream().anyMatch(known) : parts.stream().allMatch(known);
   }
 
-  private static List<String> parts(String end) {
+  static List<String> parts(String end) {
     return split(end, separator(end));
   }
 

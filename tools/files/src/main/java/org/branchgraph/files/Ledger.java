@@ -40,6 +40,11 @@ final class Ledger {
   /** Joins the import into a branch, or begins one if the branch is empty. */
   static Ledger open(Branch target) {
     String name = "import-in-parts-" + target.id();
+    try {
+      return new Ledger(Retry.patiently(() -> target.database().branch(name)));
+    } catch (NotFoundException e) {
+      // So no load holds the branch, which would keep it from being read.
+    }
     // Asked first: whatever another part has written by then, it wrote after making the ledger.
     if (isEmpty(target)) {
       try {
@@ -67,6 +72,11 @@ final class Ledger {
                 && reader.linksFrom(ROOT).findAny().isEmpty());
   }
 
+  /** No other import's ledger has the same. */
+  String ref() {
+    return marks.ref();
+  }
+
   String name() {
     return marks.name();
   }
@@ -74,6 +84,16 @@ final class Ledger {
   /** It may miss a mark of the last seconds. */
   Optional<String> get(String name) {
     return Retry.patiently(() -> marks.run(WEAK, reader -> reader.get(name))).map(Ledger::value);
+  }
+
+  /** It misses none. */
+  boolean has(String name) {
+    return Workspace.readLatest(marks, reader -> reader.get(name)).isPresent();
+  }
+
+  InvalidArgumentException mustStartAnew(String cause) {
+    return new InvalidArgumentException(
+        "%s; to start anew on an empty branch, delete the branch %s".formatted(cause, name()));
   }
 
   /** Sets a mark unless it is there, and returns the value that it has. */

@@ -34,6 +34,12 @@ final class LoneFile {
   /** Repeats that lie further apart are found only when they are written, or counted. */
   private static final int NAMES_REMEMBERED = 250_000;
 
+  /** Who is handed what the rows come to, with their lines. */
+  record Rows(
+      ObjLongConsumer<Entity> entities, ObjLongConsumer<Link> links, Consumer<Fact> loneEnds) {
+    static final Rows IGNORED = new Rows((_, _) -> {}, (_, _) -> {}, _ -> {});
+  }
+
   private final InputFile file;
   private final Sheet sheet;
   private final Entity root;
@@ -56,9 +62,13 @@ final class LoneFile {
   }
 
   /** Checks every row, and returns the answers that all files must share, by their questions. */
-  Map<String, String> check() {
+  Map<String, String> check(Rows rows) {
     var check = new Check();
-    read(check::add);
+    read(
+        (row, parsed) -> {
+          check.add(row, parsed);
+          handOver(row, parsed, rows);
+        });
     sheet.refuseOverruledLinkType(check.linkTypes);
     if (sheet.isSparsePart()) {
       // Machines may have the folder in different places.
@@ -70,6 +80,20 @@ final class LoneFile {
     }
     mayHaveUnkept = check.hasUnkept;
     return check.assumptions;
+  }
+
+  void read(Rows rows) {
+    read((row, parsed) -> handOver(row, parsed, rows));
+  }
+
+  private void handOver(Row row, ParsedRow parsed, Rows rows) {
+    if (file.kind().hasEntities()) {
+      rows.entities().accept(parsed.entity(), row.line);
+    }
+    if (file.kind().hasLinks()) {
+      linksOf(parsed).forEach(link -> rows.links().accept(link, row.line));
+      parsed.loneEnds(0).forEach(rows.loneEnds());
+    }
   }
 
   /** Hands over each entity with its line. */
@@ -93,11 +117,7 @@ final class LoneFile {
   }
 
   void links(ObjLongConsumer<Link> links, Consumer<Fact> loneEnds) {
-    read(
-        (row, parsed) -> {
-          linksOf(parsed).forEach(link -> links.accept(link, row.line));
-          parsed.loneEnds(0).forEach(loneEnds);
-        });
+    read(new Rows((_, _) -> {}, links, loneEnds));
   }
 
   /** The branch has no entity but root. */

@@ -20,7 +20,6 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
@@ -36,11 +35,12 @@ import org.branchgraph.pump.Workers;
 /**
  * Loads a share of the files into an empty branch, while other processes load the rest.
  *
- * <p>The parts go through the same steps, and wait for each other in the {@link Ledger} after each:
+ * <p>The parts go through the same steps, and wait for each other in the {@link Ledger} after each.
+ * They check every row, that all files read their columns alike, and that all parts see the same
+ * files. Then each sends its rows to one load ({@link PartLoad}). Where that cannot be, as during
+ * an upgrade or to skip links, they commit them:
  *
  * <ol>
- *   <li>Check every row, that all files read their columns alike, and that all parts see the same
- *       files.
  *   <li>Create the entities. All are kept, so the collector leaves them however long the rest
  *       takes.
  *   <li>Create the links, whose ends are all there by now.
@@ -54,7 +54,7 @@ import org.branchgraph.pump.Workers;
 public final class PartImporter {
   private static final int FILES_AT_ONCE = 4;
   private static final String CHECKED = "check";
-  private static final String HAS_ENTITIES = "has entities";
+  static final String HAS_ENTITIES = "has entities";
   private static final String COUNT_OF_LINKS = "count of links";
   private static final String RELEASES = "releases";
   private static final String DIGEST = "digest";
@@ -102,11 +102,19 @@ public final class PartImporter {
   private final EmptyGraph before;
   private final StoredKeys storedKeys;
   private final Progress progress;
+  private final PartLoad load;
+  private final PartSteps steps;
+
   private final Map<Integer, LoneFile> surveyed = new ConcurrentHashMap<>();
   private final Map<String, String> agreed = new ConcurrentHashMap<>();
 
   private PartImporter(
-      Branch branch, Part part, List<InputFile> files, Scratch scratch, Progress progress) {
+      Branch branch,
+      ImportOptions options,
+      Part part,
+      List<InputFile> files,
+      Scratch scratch,
+      Progress progress) {
     this.branch = branch;
     this.part = part;
     this.ledger = Ledger.open(branch);
@@ -114,6 +122,8 @@ public final class PartImporter {
     this.before = new EmptyGraph(ledger.root());
     this.storedKeys = new StoredKeys(before, scratch);
     this.progress = progress;
+    this.steps = new PartSteps(ledger, part, progress);
+    this.load = new PartLoad(branch, options, steps, scratch);
   }
 
   /**
@@ -133,12 +143,22 @@ public final class PartImporter {
     Set<String> unseenColumns = Sets.newConcurrentHashSet(options.optionalColumns());
     List<InputFile> files = InputFile.all(options, unseenColumns);
     try (var scratch = new Scratch()) {
-      var importer = new PartImporter(branch, part, files, scratch, new Progress(progressLines));
+      var importer =
+          new PartImporter(branch, options, part, files, scratch, new Progress(progressLines));
       importer.join(files, settings);
       importer.agreeOnExports(options);
       importer.check(files, options);
-      importer.refuseIfEndedAndChanged(options.attach ? COUNT_OF_LINKS : RELEASES);
-      return importer.write(options);
+      if (importer.load.takesRows()) {
+        // Before a load holds the branch. From here on, it no longer depends on the files.
+        importer.shares.forEach(Share::requireUnchanged);
+      }
+      Result result = importer.load.run(importer::forEachSource);
+      if (result == null) {
+        importer.refuseIfEndedAndChanged(options.attach ? COUNT_OF_LINKS : RELEASES);
+        result = importer.write(options);
+      }
+      importer.expireLedger();
+      return result;
     }
   }
 
@@ -184,9 +204,10 @@ public final class PartImporter {
             .formatted(part.count(), files.size(), hash(names.toString()), settings);
     String begun = ledger.propose("job", job);
     if (!begun.equals(job)) {
-      throw mustStartAnew("this part has %s, but the import began with %s".formatted(job, begun));
+      throw ledger.mustStartAnew(
+          "this part has %s, but the import began with %s".formatted(job, begun));
     } else if (ledger.get(HAS_ENTITIES).isPresent() && Ledger.isEmpty(branch)) {
-      throw mustStartAnew("what the import has written to %s is gone".formatted(branch));
+      throw ledger.mustStartAnew("what the import has written to %s is gone".formatted(branch));
     }
     if (shares.isEmpty()) {
       progress.note("no file is left for this part; cut the tables into more files");
@@ -201,22 +222,16 @@ public final class PartImporter {
     }
     String begun = ledger.propose("exports", exports.toString());
     if (!begun.equals(exports.toString())) {
-      throw mustStartAnew(
+      throw ledger.mustStartAnew(
           "this part reads the export %s, but the import began with the export %s; copy that here with its marks"
               .formatted(exports, begun));
     }
   }
 
-  private InvalidArgumentException mustStartAnew(String cause) {
-    return new InvalidArgumentException(
-        "%s; to start anew on an empty branch, delete the branch %s"
-            .formatted(cause, ledger.name()));
-  }
-
   private void check(List<InputFile> files, ImportOptions options) {
     long own = Copies.identity(Lists.transform(shares, Share::file));
     forEach(shares, "files checked", this::checkFile);
-    List<Long> identities = awaitStep(CHECKED, () -> own);
+    List<Long> identities = steps.await(CHECKED, () -> own);
     List<Share> copies = new ArrayList<>();
     for (int number = 1; number <= part.count(); number++) {
       List<Share> theirs = sharesOf(new Part(number, part.count()), files);
@@ -229,14 +244,14 @@ public final class PartImporter {
     forEach(copies, "copies of other parts' files compared", this::compareCopy);
     for (String column : options.optionalColumns()) {
       if (!Boolean.parseBoolean(ledger.propose(columnMark(column), "false"))) {
-        throw mustStartAnew(RowRules.unseenColumn(column));
+        throw ledger.mustStartAnew(RowRules.unseenColumn(column));
       }
     }
   }
 
   private void compareCopy(Share copy) {
     if (!ledger.require(copy.checksumMark()).equals(copy.checksum().get())) {
-      throw mustStartAnew(
+      throw ledger.mustStartAnew(
           copy.file().path()
               + " differs from the copy that another part has checked; give all parts the same files");
     }
@@ -247,39 +262,62 @@ public final class PartImporter {
     String mark = share.checksumMark();
     String checksum = share.checksum().get();
     String checked = ledger.get(mark).orElse(null);
+    LoneFile.Rows sink = load.takesRows() ? load.sink(sourceOf(share)) : LoneFile.Rows.IGNORED;
     if (checked == null) {
-      rowsOf(share).check().forEach((question, answer) -> agree(file, question, answer));
+      rowsOf(share).check(sink).forEach((question, answer) -> agree(file, question, answer));
       for (String column :
           Sets.difference(file.options().optionalColumns(), file.unseenColumns())) {
         agreed.computeIfAbsent(columnMark(column), name -> ledger.propose(name, "true"));
       }
       checked = ledger.propose(mark, checksum);
+    } else if (load.takesRows()) {
+      rowsOf(share).read(sink);
     }
     if (!checked.equals(checksum)) {
-      throw mustStartAnew(file.path() + " has changed since the import checked it");
+      throw ledger.mustStartAnew(file.path() + " has changed since the import checked it");
     }
+  }
+
+  private PartLoad.Source sourceOf(Share share) {
+    return new PartLoad.Source(share.number(), share.file(), rowsOf(share));
   }
 
   private void agree(InputFile file, String question, String answer) {
     String first =
         agreed.computeIfAbsent("assumed/" + hash(question), name -> ledger.propose(name, answer));
     if (!first.equals(answer)) {
-      throw mustStartAnew(
+      throw ledger.mustStartAnew(
           ("%s: %s reads as %s here, and as %s in another file; give its type, as"
                   + " in --rename flow=flow:double, or pass --text-column, or give a field by its name")
               .formatted(file.path(), question, quote(answer), quote(first)));
     }
   }
 
+  /** Hands over each file, and makes sure that it was as it had been checked. */
+  private void forEachSource(String what, Consumer<PartLoad.Source> work) {
+    forEach(
+        shares,
+        what,
+        share -> {
+          work.accept(sourceOf(share));
+          share.requireUnchanged();
+        });
+  }
+
   private Result write(ImportOptions options) {
-    long entities = load("entities", Kind::hasEntities, FileLoader::createEntities);
-    long allEntities = finishStep("entities", () -> entities);
+    long entities = commit("entities", Kind::hasEntities, FileLoader::createEntities);
+    long allEntities = steps.finish("entities", () -> entities);
     long links =
-        load("links", Kind::hasLinks, (loader, rows) -> loader.createLinks(rows, progress));
-    compareCounts(allEntities, finishStep("links", () -> links));
+        commit("links", Kind::hasLinks, (loader, rows) -> loader.createLinks(rows, progress));
+    compareCounts(allEntities, steps.finish("links", () -> links));
     if (!options.attach) {
-      finishStep(RELEASES, () -> load(RELEASES, Kind::hasEntities, FileLoader::releaseEntities));
+      steps.finish(
+          RELEASES, () -> commit(RELEASES, Kind::hasEntities, FileLoader::releaseEntities));
     }
+    return new Result(entities, links);
+  }
+
+  private void expireLedger() {
     if (part.number() == 1) {
       try {
         ledger.expire();
@@ -287,10 +325,9 @@ public final class PartImporter {
         progress.note("another user began this import, and can delete the branch " + ledger.name());
       }
     }
-    return new Result(entities, links);
   }
 
-  private long load(
+  private long commit(
       String step, Predicate<Kind> concerns, ToLongBiFunction<FileLoader, LoneFile> work) {
     var count = new LongAdder();
     // A workspace that is made now sees all that the other parts wrote in the last step.
@@ -318,34 +355,13 @@ public final class PartImporter {
     return count.sum();
   }
 
-  /** Waits until all parts have finished the step, and returns the sum of their counts. */
-  private long finishStep(String step, LongSupplier work) {
-    return awaitStep(step, work).stream().mapToLong(Long::longValue).sum();
-  }
-
-  private List<Long> awaitStep(String step, LongSupplier work) {
-    ledger.once(mark(step, part.number()), work);
-    return ledger.await(
-        marksOfAll(step),
-        index ->
-            progress.note(
-                "waiting for part %s (%s)".formatted(new Part(index + 1, part.count()), step)));
-  }
-
-  private List<String> marksOfAll(String step) {
-    return IntStream.rangeClosed(1, part.count()).mapToObj(each -> mark(step, each)).toList();
-  }
-
-  private static String mark(String step, int part) {
-    return step + "/part/" + part;
-  }
-
   /** A run after the end writes nothing, so it may report success only if the rows are there. */
   private void refuseIfEndedAndChanged(String lastStep) {
-    if (marksOfAll(lastStep).stream().allMatch(each -> ledger.get(each).isPresent())) {
+    if (steps.haveAllFinished(lastStep)) {
       long now = Retry.patiently(this::digestOfOwnRange).digest().hashCode();
-      if (ledger.once(mark(DIGEST, part.number()), () -> now) != now) {
-        throw mustStartAnew("this import has ended, and %s has changed since".formatted(branch));
+      if (steps.once(DIGEST, () -> now) != now) {
+        throw ledger.mustStartAnew(
+            "this import has ended, and %s has changed since".formatted(branch));
       }
     }
   }
@@ -353,11 +369,11 @@ public final class PartImporter {
   /** Each part counts one range of the branch. */
   private void compareCounts(long entities, long links) {
     Supplier<Digest> own = Suppliers.memoize(() -> Retry.patiently(this::digestOfOwnRange));
-    long storedEntities = finishStep("count of entities", () -> own.get().entities()) - 1;
-    ledger.once(mark(DIGEST, part.number()), () -> own.get().digest().hashCode());
-    long storedLinks = finishStep(COUNT_OF_LINKS, () -> own.get().links());
+    long storedEntities = steps.finish("count of entities", () -> own.get().entities()) - 1;
+    steps.once(DIGEST, () -> own.get().digest().hashCode());
+    long storedLinks = steps.finish(COUNT_OF_LINKS, () -> own.get().links());
     if (storedEntities != entities || storedLinks != links) {
-      throw mustStartAnew(
+      throw ledger.mustStartAnew(
           ("the files list %s entities and %s links, but %s got %s and %s. Either some are listed"
                   + " twice, as parallel links without keys are, or something else wrote to it")
               .formatted(entities, links, branch, storedEntities, storedLinks));
@@ -390,7 +406,7 @@ public final class PartImporter {
     return "column/" + hash(column);
   }
 
-  private static String hash(String text) {
+  static String hash(String text) {
     return Hashing.farmHashFingerprint64().hashString(text, UTF_8).toString();
   }
 }

@@ -150,6 +150,11 @@ final class Plan {
     return List.of(newEntities, newLinks, linkChanges, reachChanges, linkRemovals, entityChanges);
   }
 
+  /** The edits of the first two steps. */
+  long creations() {
+    return newEntities.size() + newLinks.size();
+  }
+
   long edits() {
     return steps().stream().mapToLong(Sorter::size).sum();
   }

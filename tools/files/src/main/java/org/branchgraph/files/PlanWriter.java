@@ -6,11 +6,14 @@ import com.google.common.collect.PeekingIterator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.branchgraph.api.Edit;
 import org.branchgraph.client.AlreadyExistsException;
 import org.branchgraph.client.Isolation;
 import org.branchgraph.client.Transaction;
+import org.branchgraph.pump.LoadSpool;
 
 /** Commits the edits of a plan whose {@link Premises} still hold. */
 final class PlanWriter {
@@ -33,15 +36,36 @@ final class PlanWriter {
    * Returns false if some edits need a new plan. It still writes the rest of their step, so that
    * each plan is smaller than the last, however busy the branch is.
    */
-  boolean write() {
-    progress.begin("changes written", plan.edits());
-    plan.newEntities.forEachRange(edits -> write(edits, this::create));
-    for (Sorter step : Iterables.skip(plan.steps(), 1)) {
+  boolean write(boolean isLoaded) {
+    progress.begin("changes written", plan.edits() - (isLoaded ? plan.creations() : 0));
+    if (!isLoaded) {
+      plan.newEntities.forEachRange(edits -> write(edits, this::create));
+    }
+    for (Sorter step : Iterables.skip(plan.steps(), isLoaded ? 2 : 1)) {
       if (!isOutdated) {
         step.forEachRange(edits -> write(edits, batch -> change(groupsOf(batch), true)));
       }
     }
     return !isOutdated;
+  }
+
+  /** For an empty branch: writes the new entities and links by files, or else nothing. */
+  boolean load(Scratch scratch) {
+    var storage = new SpoolFile(scratch);
+    var rows = new LoadSpool(storage);
+    var hasOtherEdits = new AtomicBoolean();
+    Consumer<Edit> add =
+        edit -> {
+          switch (edit.getKindCase()) {
+            case CREATE -> rows.add(edit.getCreate());
+            case LINK -> rows.add(edit.getLink());
+            default -> hasOtherEdits.set(true);
+          }
+        };
+    for (Sorter step : List.of(plan.newEntities, plan.newLinks)) {
+      step.forEachRange(facts -> facts.forEachRemaining(fact -> fact.edits().forEach(add)));
+    }
+    return !hasOtherEdits.get() && storage.isWhole() && commits.load(rows, progress);
   }
 
   private void write(PeekingIterator<Fact> edits, Consumer<List<Fact>> commit) {

@@ -35,6 +35,9 @@ import org.branchgraph.core.shard.SharedCommitService;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.SyncApi;
 import org.branchgraph.core.sync.SyncJanitor;
+import org.branchgraph.core.sync.load.LoadApi;
+import org.branchgraph.core.sync.load.LoadDriver;
+import org.branchgraph.core.sync.load.StrayLoads;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.usage.ActivityApi;
 import org.branchgraph.core.view.ViewReader;
@@ -99,6 +102,8 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
         heap,
         longJobs,
         membership.vitals()::noteSyncSent);
+    replicas.checkLoadsWith(new StrayLoads(catalog, gateway.lane())::check);
+    new LoadApi(catalog, clock, router, views, heap).register(api);
     new MergeApi(rpc, catalog, clock, views, heap, merges(), gateway.sessions().tabs())
         .register(api);
   }
@@ -113,6 +118,8 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
         .steward()
         .afterEachRound(new TornCommits(gateway.catalog(), gateway.router())::startIfDue);
     SyncJanitor.register(gateway.catalog(), gateway.clock(), gateway.router(), duties);
+    new LoadDriver(gateway.catalog(), gateway.clock(), gateway.router(), gateway.views())
+        .register(duties);
     new MergeJanitor(gateway.catalog(), gateway.clock(), gateway.router(), merges())
         .register(duties);
   }

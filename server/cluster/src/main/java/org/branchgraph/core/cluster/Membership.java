@@ -57,6 +57,7 @@ import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.Headroom;
 import org.branchgraph.core.shard.Replicas;
 import org.branchgraph.core.shard.cache.RowCache;
+import org.branchgraph.core.shard.load.Deposits;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.store.Room;
 import org.slf4j.Logger;
@@ -100,6 +101,7 @@ public final class Membership {
   private final Steward steward;
   private final RowCache rows;
   private final Headroom headroom = new Headroom();
+  private final Deposits deposits;
   private final RoomWatch roomWatch;
   private Supplier<DiskUse> folder = DiskUse::getDefaultInstance;
   private Supplier<Timings> timings = Timings::getDefaultInstance;
@@ -112,6 +114,7 @@ public final class Membership {
    */
   public Membership(NodeParts parts, Exchange exchange, Consumer<Catalog.Update> extraRows) {
     this.parts = parts;
+    deposits = new Deposits(parts.store());
     this.exchange = exchange;
     Rpc rpc = parts.rpc();
     lane = rpc.lane();
@@ -181,6 +184,7 @@ public final class Membership {
             rows,
             pastBytes,
             headroom,
+            deposits,
             parts.spoken(),
             parts.replication()::mayBeOld,
             hosting::born);

@@ -44,6 +44,7 @@ import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.sync.load.LoadJobs;
 import org.branchgraph.core.transaction.Transactions;
 import org.branchgraph.core.view.ViewReader;
 import org.branchgraph.core.view.Views;
@@ -311,7 +312,9 @@ final class PassRun {
           Branch branch = liveBranch(suspects.layer());
           Advice advice = new MarkAdvice(router, mark, suspects, budget.namesAtOnce(), times);
           Failure failure =
-              branch == null ? null : lane.start(() -> visitor.accept(branch, advice)).settle();
+              branch == null || LoadJobs.isFilling(catalog.view(), branch)
+                  ? null
+                  : lane.start(() -> visitor.accept(branch, advice)).settle();
           if (failure != null && liveBranch(suspects.layer()) != null) {
             failures.add(failure);
           }

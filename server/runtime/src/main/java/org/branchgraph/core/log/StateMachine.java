@@ -26,6 +26,14 @@ public interface StateMachine {
     return false;
   }
 
+  /**
+   * False if the entry rests on data outside the log, which a majority has and this machine lacks.
+   * It then gets no entries until it has the state of another member, or its group is revived.
+   */
+  default boolean canApply(ByteString entry) {
+    return true;
+  }
+
   /** Applies a committed entry. Indexes rise, with gaps. */
   void apply(long index, ByteString entry);
 

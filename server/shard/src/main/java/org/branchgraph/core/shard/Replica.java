@@ -1,14 +1,13 @@
 package org.branchgraph.core.shard;
 
+import org.branchgraph.core.shard.load.ReplicaLoads;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Range;
-import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -18,9 +17,7 @@ import org.branchgraph.api.CommitId;
 import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Span;
-import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.ReplicatedLog;
 import org.branchgraph.core.log.StateMachine;
@@ -39,6 +36,7 @@ import org.branchgraph.core.shard.cache.ReplicaRows;
 import org.branchgraph.core.shard.cache.RowCache;
 import org.branchgraph.core.shard.leader.Proposer;
 import org.branchgraph.core.shard.leader.ShardLeader;
+import org.branchgraph.core.shard.load.Deposits;
 import org.branchgraph.core.shard.read.EraCheck;
 import org.branchgraph.core.shard.read.ReplicaReads;
 import org.branchgraph.core.shard.read.ReplicaRecords;
@@ -47,6 +45,7 @@ import org.branchgraph.core.shard.read.TypeLists;
 import org.branchgraph.core.shard.read.Watches;
 import org.branchgraph.core.shard.state.ChangedPositions;
 import org.branchgraph.core.shard.state.Journal;
+import org.branchgraph.core.shard.state.LayerHolds;
 import org.branchgraph.core.shard.state.Locks;
 import org.branchgraph.core.shard.state.MetaKeys;
 import org.branchgraph.core.shard.state.ReadWriteSet;
@@ -54,7 +53,6 @@ import org.branchgraph.core.shard.state.ShardState;
 import org.branchgraph.core.shard.witness.Notices;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
-import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +74,7 @@ public final class Replica implements StateMachine {
   private final Headroom headroom;
   private final LongConsumer tokenCheck;
   private final Notices notices;
+  private final ReplicaLoads loads;
   private final EraCheck eraCheck;
   private final TypeIndex types;
   private final Watches watches;
@@ -120,7 +119,8 @@ public final class Replica implements StateMachine {
       ClusterVersion spoken,
       EraCheck eraCheck,
       LongConsumer tokenCheck,
-      Notices notices) {
+      Notices notices,
+      Deposits deposits) {
     this.id = id;
     this.lane = lane;
     this.pacer = pacer;
@@ -148,42 +148,9 @@ public final class Replica implements StateMachine {
     types = new TypeIndex(this, lane, records, typeLists);
     watches = new Watches(this, lane, records, types);
     reads = new ReplicaReads(this, lane, records, locks, types, watches, eraCheck);
+    loads = new ReplicaLoads(id, state, deposits);
     state.load();
-  }
-
-  /** Writes the state from which a new cluster's shard starts. Flush before opening it. */
-  public static void found(Store store, Shard shard, int layer, Version first, int clusterVersion) {
-    long stamp = shard.getBornAt();
-    Batch batch = new Batch();
-    ShardState.found(
-        batch,
-        Progress.newBuilder()
-            .setShard(shard)
-            .setClosed(stamp)
-            .setCeiling(stamp)
-            .setVersion(clusterVersion));
-    long position = Keys.position(layer, first.getKey());
-    if (holds(shard, position)) {
-      StoredValues.put(batch, layer, first, stamp);
-    }
-    store.write(batch);
-  }
-
-  /** The shards that the store has state of, as they are now. */
-  public static List<Shard> stored(Store store) {
-    List<Shard> shards = new ArrayList<>();
-    byte[] end = KeyRange.ofGroup(KeyRange.NODE_GROUP).from();
-    try (Cursor cursor = store.scan(new KeyRange(Column.META, KeyRange.ofGroup(1).from(), end))) {
-      while (cursor.valid()) {
-        int id = Ints.fromByteArray(cursor.key());
-        byte[] progress = store.get(Column.META, new MetaKeys(id).progress());
-        if (progress != null) {
-          shards.add(Protos.parse(Progress.parser(), progress).getShard());
-        }
-        cursor.seek(KeyRange.ofGroup(id).to());
-      }
-    }
-    return shards;
+    loads.reopen();
   }
 
   void start(
@@ -255,6 +222,11 @@ public final class Replica implements StateMachine {
 
   public Horizon horizon() {
     return state.progress().getHorizon();
+  }
+
+  /** The journal lists all that this shard has committed above this stamp. */
+  public long journaledAbove() {
+    return Math.max(horizon().getJournal(), state.progress().getLoadedAt());
   }
 
   public long era() {
@@ -333,7 +305,7 @@ public final class Replica implements StateMachine {
                         ? Optional.<long[]>empty()
                         : journal.changedHashes(layer, since, most))
             .await();
-    boolean complete = since >= Math.max(shard().getBornAt(), horizon().getJournal());
+    boolean complete = since >= Math.max(shard().getBornAt(), journaledAbove());
     return complete && hasState() && before == restores ? hashes.orElse(null) : null;
   }
 
@@ -443,6 +415,11 @@ public final class Replica implements StateMachine {
   }
 
   @Override
+  public boolean canApply(ByteString entry) {
+    return loads.hasRowsFor(entry);
+  }
+
+  @Override
   public void apply(long index, ByteString bytes) {
     ShardLeader leading = leader;
     Entry entry =
@@ -451,6 +428,7 @@ public final class Replica implements StateMachine {
       leads.note(entry.getClosed(), entry.getAhead());
     }
     Batch batch = new Batch();
+    boolean concernsLoads = loads.closeFor(entry);
     List<Shard> children = state.apply(index, entry, batch);
     eraCheck.noteApplied(state.progress());
     store.write(batch);
@@ -458,12 +436,26 @@ public final class Replica implements StateMachine {
     rows.written(batch, entry);
     types.written(batch);
     watches.written(batch);
+    if (concernsLoads && loads.reopen()) {
+      forgetDerived();
+    }
 
     if (leading != null) {
       leading.proposer.oldestApplied();
       leading.drain();
     }
     children.forEach(listener::born);
+  }
+
+  public ReplicaLoads loads() {
+    return loads;
+  }
+
+  /** For when the store has changed behind the replica's back. */
+  private void forgetDerived() {
+    restores++;
+    rows.forget();
+    answers.forget();
   }
 
   @Override
@@ -508,19 +500,17 @@ public final class Replica implements StateMachine {
 
   @Override
   public void restoring() {
-    restores++;
+    loads.close();
+    forgetDerived();
     follow(leadingNode);
-    rows.forget();
-    answers.forget();
     state.forget();
   }
 
   @Override
   public void restored() {
-    restores++;
-    rows.forget();
-    answers.forget();
+    forgetDerived();
     state.load();
+    loads.reopen();
   }
 
   /**

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.branchgraph.core.catalog.ClusterVersion;
@@ -25,6 +26,8 @@ import org.branchgraph.core.shard.cache.RowCache;
 import org.branchgraph.core.shard.leader.IdChecks;
 import org.branchgraph.core.shard.leader.PrepareRecovery;
 import org.branchgraph.core.shard.leader.ShardLeader;
+import org.branchgraph.core.shard.load.Deposits;
+import org.branchgraph.core.shard.load.LoadService;
 import org.branchgraph.core.shard.read.EraCheck;
 import org.branchgraph.core.shard.read.PointReads;
 import org.branchgraph.core.shard.read.TypeLists;
@@ -57,6 +60,8 @@ public final class Replicas {
   private final Listener listener;
   private final Int2ObjectMap<Replica> replicas = new Int2ObjectLinkedOpenHashMap<>();
   private final Headroom headroom;
+  private final Deposits deposits;
+  private Consumer<LayerState> loadCheck = _ -> {};
   private final ClusterVersion spoken;
   private final PrepareRecovery recovery;
   private final IdChecks idChecks;
@@ -72,11 +77,13 @@ public final class Replicas {
       RowCache cache,
       long pastBytes,
       Headroom headroom,
+      Deposits deposits,
       ClusterVersion spoken,
       BooleanSupplier folderMayBeOld,
       Listener listener) {
     this.folderMayBeOld = folderMayBeOld;
     this.headroom = headroom;
+    this.deposits = deposits;
     this.spoken = spoken;
     this.cache = cache;
     past = new RecentPast(pastBytes);
@@ -86,15 +93,31 @@ public final class Replicas {
     this.clock = clock;
     this.listener = listener;
 
-    router.findReplicasWith(replicas::get, () -> Replica.stored(store));
+    router.findReplicasWith(replicas::get, () -> StoredShards.all(store));
     Outcomes outcomes = new Outcomes(router);
     recovery = new PrepareRecovery(rpc, clock, outcomes);
     idChecks = new IdChecks(rpc.lane(), outcomes);
     notices = new Notices(rpc, router::map);
     serve();
     Bundles.serve(rpc);
+    new LoadService(rpc, this, deposits).serve();
     new StampPromises(rpc, clock, this).serve();
-    rpc.lane().every(PrepareRecovery.PERIOD_MILLIS, () -> recovery.inspect(all()));
+    rpc.lane().every(PrepareRecovery.PERIOD_MILLIS, this::inspect);
+  }
+
+  private void inspect() {
+    List<Replica> all = all();
+    for (Replica replica : all) {
+      if (replica.isLeader()) {
+        replica.loads().held().forEach(loadCheck);
+      }
+    }
+    recovery.inspect(all);
+  }
+
+  /** It is told again and again of the layers that loads hold on this lane's leaders. */
+  public void checkLoadsWith(Consumer<LayerState> check) {
+    loadCheck = check;
   }
 
   public TypeLists typeLists() {
@@ -216,7 +239,8 @@ public final class Replicas {
             spoken,
             new EraCheck(router::map, clock, folderMayBeOld.getAsBoolean()),
             token -> tokenCheck.accept(token),
-            notices);
+            notices,
+            deposits);
     replica.start(
         opener,
         () -> {

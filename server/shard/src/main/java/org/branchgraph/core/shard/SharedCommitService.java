@@ -37,6 +37,13 @@ public record SharedCommitService(Replicas replicas) {
             .setEpoch(layer.getHold().getDecidedEpoch())
             .setStamp(layer.getHold().getDecidedAt());
       }
+      if (layer.getLoad().getShownAt() != 0) {
+        list.addMergesBuilder()
+            .setLayer(layer.getLayer())
+            .setEpoch(layer.getLoad().getShownEpoch())
+            .setStamp(layer.getLoad().getShownAt())
+            .setIsLoad(true);
+      }
     }
     return list.build();
   }
@@ -58,7 +65,9 @@ public record SharedCommitService(Replicas replicas) {
 
   /** One that has the merge's hold serves nothing of it until it has been given its pieces. */
   private static boolean lacks(Replica replica, DecidedMerge merge) {
-    return replica.state().layer(merge.getLayer()).getHold().getEpoch() < merge.getEpoch();
+    LayerState layer = replica.state().layer(merge.getLayer());
+    long epoch = merge.getIsLoad() ? layer.getLoad().getEpoch() : layer.getHold().getEpoch();
+    return epoch < merge.getEpoch();
   }
 
   /** It may have been undecided when the era ended, and is then in the journal of the new one. */

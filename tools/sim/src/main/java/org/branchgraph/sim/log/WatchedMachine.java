@@ -28,6 +28,11 @@ record WatchedMachine(StateMachine machine, GroupHistory history) implements Sta
   }
 
   @Override
+  public boolean canApply(ByteString entry) {
+    return machine.canApply(entry);
+  }
+
+  @Override
   public boolean probesLeader() {
     return machine.probesLeader();
   }

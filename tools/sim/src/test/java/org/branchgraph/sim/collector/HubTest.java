@@ -16,7 +16,7 @@ import org.branchgraph.api.Link;
 import org.branchgraph.api.ListLinks;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.StoredShards;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.sim.SimNode;
@@ -225,7 +225,7 @@ class HubTest {
   }
 
   private static boolean hasStaged(SimNode node) {
-    return Replica.stored(node.host().store()).stream()
+    return StoredShards.all(node.host().store()).stream()
         .anyMatch(
             shard -> {
               try (Cursor cursor = node.host().store().scan(KeyRange.ofKind(shard.getId(), 'u'))) {

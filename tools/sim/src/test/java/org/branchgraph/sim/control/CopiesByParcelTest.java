@@ -17,7 +17,7 @@ import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.MoveRequest;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.StoredShards;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
@@ -130,7 +130,7 @@ class CopiesByParcelTest {
   private static boolean replicasAgree(SimCluster cluster) {
     Map<Integer, HashCode> digests = new HashMap<>();
     for (SimNode node : cluster.nodes()) {
-      for (Shard shard : Replica.stored(node.host().store())) {
+      for (Shard shard : StoredShards.all(node.host().store())) {
         HashCode digest = digest(node.host().store(), shard);
         if (!digests.computeIfAbsent(shard.getId(), _ -> digest).equals(digest)) {
           return false;

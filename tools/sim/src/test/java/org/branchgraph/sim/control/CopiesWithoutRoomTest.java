@@ -12,7 +12,7 @@ import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.MoveRequest;
 import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.cluster.recovery.Salvage;
-import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.StoredShards;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.sim.Seeds;
@@ -129,7 +129,7 @@ class CopiesWithoutRoomTest {
           SimNode leaving = cluster.node(2);
           beginMove(cluster, addJoiner(world, cluster));
           world.await(
-              "the removal", 30_000, () -> Replica.stored(leaving.host().store()).size() == 1);
+              "the removal", 30_000, () -> StoredShards.all(leaving.host().store()).size() == 1);
           leaving.stop();
           leaving.start();
 

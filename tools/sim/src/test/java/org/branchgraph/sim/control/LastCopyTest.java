@@ -20,7 +20,7 @@ import org.branchgraph.api.StatusQuery;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.cluster.NodeRoster;
-import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.StoredShards;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
@@ -420,12 +420,12 @@ class LastCopyTest {
         () ->
             ClientError.codeOf(
                 () -> cluster.client(leader).callOnce(ClusterGrpc.getSplitShardMethod(), split)));
-    BooleanSupplier isSplit = () -> Replica.stored(leader.host().store()).size() == child;
+    BooleanSupplier isSplit = () -> StoredShards.all(leader.host().store()).size() == child;
     // It acknowledges the split, and never hears that it is committed.
     holder.host().process().filter(frame -> isSplit.getAsBoolean() ? new byte[0] : frame);
     world.await("the split", 10_000, isSplit);
     holder.crash();
-    assertThat(Replica.stored(holder.host().store())).hasSize(child - 1);
+    assertThat(StoredShards.all(holder.host().store())).hasSize(child - 1);
     for (SimNode follower : List.of(laggard, holder)) {
       cluster.replication().hold(child, follower.address());
       follower.start();

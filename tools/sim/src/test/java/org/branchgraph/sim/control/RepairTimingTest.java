@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.control.Checks.create;
 
 import java.util.function.IntSupplier;
-import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.StoredShards;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -55,7 +55,7 @@ class RepairTimingTest {
           SimNode empty = cluster.bystander();
           empty.wipe();
           empty.start();
-          IntSupplier shards = () -> Replica.stored(empty.host().store()).size();
+          IntSupplier shards = () -> StoredShards.all(empty.host().store()).size();
 
           world.await("the first shard", 60_000, () -> shards.getAsInt() > 0);
           world.sleep(2500);

@@ -31,7 +31,7 @@ import org.branchgraph.core.net.Method;
 import org.branchgraph.core.runtime.Batcher;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
-import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.StoredShards;
 import org.branchgraph.core.store.Store;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -116,7 +116,7 @@ public final class Hosting {
         if (group.getId() == CatalogMachine.GROUP) {
           CatalogMachine.found(store, charter, group);
         } else {
-          Replica.found(
+          StoredShards.found(
               store,
               group,
               Charter.MAIN_ID,
@@ -132,7 +132,7 @@ public final class Hosting {
 
   public void start() {
     // A crash can fall between a split and the note of its child.
-    Replica.stored(store).forEach(this::noteBirth);
+    StoredShards.all(store).forEach(this::noteBirth);
     started = true;
     vacancies.start();
     rounds.submit(DONE).await();

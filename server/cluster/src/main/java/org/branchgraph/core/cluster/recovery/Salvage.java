@@ -10,7 +10,7 @@ import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.NodeState;
 import org.branchgraph.core.cluster.Tenancy;
 import org.branchgraph.core.cluster.Vacancy;
-import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.StoredShards;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
@@ -32,7 +32,7 @@ public record Salvage(
     for (Tenancy tenancy : new NodeState(store).tenancies()) {
       groups.put(tenancy.getGroup(), List.of(KeyRange.ofGroup(tenancy.getGroup())));
     }
-    List<Shard> shards = Replica.stored(store);
+    List<Shard> shards = StoredShards.all(store);
     for (Shard shard : shards) {
       List<KeyRange> ranges = new ArrayList<>(KeyRange.ofRecords(shard.getFrom(), shard.getTo()));
       ranges.add(KeyRange.ofGroup(shard.getId()));

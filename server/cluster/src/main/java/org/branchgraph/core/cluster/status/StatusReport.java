@@ -64,7 +64,7 @@ public final class StatusReport {
             Comparator.<NodeStatus.Builder>comparingInt(node -> node.getName().length())
                 .thenComparing(NodeStatus.Builder::getName))
         .forEach(status::addNodes);
-    listProblems();
+    listProblems(now);
     listRecent();
     reports().values().stream()
         .mapToLong(NodeReport::getSyncSentAt)
@@ -171,7 +171,7 @@ public final class StatusReport {
     return Invariants.present(nodes.get(member.getNode()), "the node of a member");
   }
 
-  private void listProblems() {
+  private void listProblems(long now) {
     listAwaitedNodes();
     shardProblem("No leader, so no commits", shard -> shard.getLeader().isEmpty());
     nodeProblem(
@@ -214,6 +214,9 @@ public final class StatusReport {
     shardProblem(
         "Weak reads may lag by more than 5 s", shard -> shard.getLagMillis() > LAG_WARNING_MILLIS);
     addProblem(
+        "An import or a large merge holds the branch, and no past is pruned meanwhile",
+        heldBranches(now));
+    addProblem(
         "A commit has been undecided for over 5 s, so work on its records waits",
         census.answers().stream()
             .flatMap(report -> report.getReplicasList().stream())
@@ -234,6 +237,16 @@ public final class StatusReport {
         "clock off",
         "The machine's clock was more than a second off at start-up; the cluster's is used instead",
         node -> Math.abs(node.getClockOffsetMillis()) > CLOCK_WARNING_MILLIS);
+  }
+
+  private List<String> heldBranches(long now) {
+    long since = now - LAG_WARNING_MILLIS * Stamps.MILLISECOND;
+    return census
+        .view
+        .branchesAfter("")
+        .filter(branch -> branch.getReadableUntil() != 0 && branch.getReadableUntil() < since)
+        .map(branch -> branch.getName())
+        .toList();
   }
 
   private void listAwaitedNodes() {

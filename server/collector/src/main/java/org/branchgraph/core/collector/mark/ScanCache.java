@@ -62,7 +62,7 @@ final class ScanCache {
     }
     long since = began.getSafe() - 1;
     ChangedPositions changes = replica.changesInBackground(since, END_OF_TIME, CHANGES_MAX);
-    boolean complete = changes.until() == END_OF_TIME && replica.horizon().getJournal() <= since;
+    boolean complete = changes.until() == END_OF_TIME && replica.journaledAbove() <= since;
     return complete && isCurrent()
         ? new EarlierScan(segments, changes.positions())
         : EarlierScan.NONE;

@@ -24,14 +24,15 @@ public final class Youth {
 
   /**
    * A sync or backup leaves out the writes that changed nothing, and links that came and went. So
-   * whatever it brought counts as written at its stamp.
+   * whatever it brought counts as written at its stamp. A load by files has the stamp of its start,
+   * and counts as written at its end.
    */
   public static boolean isAllYoung(CatalogView catalog, Branch branch, long old) {
     for (Branch each = branch; each != null; ) {
       Branch parent = catalog.branch(each.getParent());
       long longerBy = Retention.of(catalog, each.getId()) - catalog.retention();
-      if ((each.getRestoredAt() != 0
-              && each.getRestoredAt() > Ages.at(catalog, old).before(old, longerBy))
+      long filledAt = Math.max(each.getRestoredAt(), each.getLoadedAt());
+      if ((filledAt != 0 && filledAt > Ages.at(catalog, old).before(old, longerBy))
           || (parent != null && parent.getMirror() && each.getForkedAt() > old)) {
         return true;
       }

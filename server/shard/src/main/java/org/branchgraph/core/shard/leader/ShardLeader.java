@@ -31,6 +31,7 @@ import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.Decision;
 import org.branchgraph.core.shard.Fate;
 import org.branchgraph.core.shard.Headroom;
+import org.branchgraph.core.shard.LoadCommand;
 import org.branchgraph.core.shard.PackedPuts;
 import org.branchgraph.core.shard.Prepared;
 import org.branchgraph.core.shard.Refusal;
@@ -466,6 +467,8 @@ public final class ShardLeader {
             AdminCommand.newBuilder()
                 .setLayer(adminCommand.getLayer().toBuilder().setSince(proposer.now())));
         if (adminCommand.getLayer().hasHold()) {
+          LayerHolds.requireRoomFor(
+              adminCommand.getLayer(), state.layer(adminCommand.getLayer().getLayer()));
           // A large merge commits at a stamp that a barrier has closed.
           awaitWitnesses(state.progress().getClosed());
         }
@@ -473,8 +476,21 @@ public final class ShardLeader {
       case SPLIT -> split(adminCommand.getSplit().getChild());
       case STAGING -> stageCommands.stage(adminCommand.getStaging());
       case ENROLMENT -> enrol(adminCommand.getEnrolment());
+      case LOAD -> advanceLoad(adminCommand.getLoad().toBuilder());
       case HORIZON, DRAIN, VERSION -> log(adminCommand.toBuilder());
       case KIND_NOT_SET -> throw UNAVAILABLE.because("this node does not know that command");
+    }
+  }
+
+  private void advanceLoad(LoadCommand.Builder command) {
+    if (command.getStep() == LoadCommand.Step.HOLD) {
+      command.setReadableUntil(proposer.now());
+    } else if (command.getStep() != LoadCommand.Step.INGEST) {
+      proposer.spreadNext();
+    }
+    log(AdminCommand.newBuilder().setLoad(command));
+    if (command.getStep() == LoadCommand.Step.OPEN) {
+      awaitWitnesses(state.progress().getClosed());
     }
   }
 

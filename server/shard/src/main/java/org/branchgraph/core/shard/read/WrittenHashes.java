@@ -64,6 +64,6 @@ final class WrittenHashes {
 
   /** A shard that was split off starts with an empty journal. */
   private boolean isJournaled() {
-    return since >= Math.max(replica.shard().getBornAt(), replica.horizon().getJournal());
+    return since >= Math.max(replica.shard().getBornAt(), replica.journaledAbove());
   }
 }

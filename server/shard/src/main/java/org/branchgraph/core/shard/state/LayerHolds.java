@@ -7,6 +7,7 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.shard.LayerHold;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.Rewrite;
+import org.branchgraph.core.shard.ShardLoad;
 
 /**
  * The rules of a {@link LayerHold}, under which one commit of any size is written in pieces. A hold
@@ -25,6 +26,9 @@ public final class LayerHolds {
           told.toBuilder()
               .setWritersChangedIn(
                   Math.max(state.getWritersChangedIn(), told.getWritersChangedIn()));
+      if (state.hasLoad()) {
+        next.setLoad(state.getLoad());
+      }
       return (state.hasHold() ? next.setHold(state.getHold()) : next).build();
     }
     LayerHold old = state.getHold();
@@ -47,22 +51,37 @@ public final class LayerHolds {
   /** The stamp above which the layer may have part of a commit. */
   static long readableUntil(LayerState state) {
     long until = state.getHold().getReadableUntil();
-    return until == 0 ? Long.MAX_VALUE : until;
+    long besideLoad = isLoading(state) ? state.getLoad().getReadableUntil() : Long.MAX_VALUE;
+    return until == 0 ? besideLoad : Math.min(until, besideLoad);
   }
 
   public static void requireReadable(LayerState state, long stamp) {
     if (stamp > readableUntil(state)) {
-      throw held();
+      throw held(state);
     }
   }
 
   public static boolean isHeld(LayerState state) {
-    return state.hasHold() && state.getHold().getPhase() != LayerHold.Phase.RELEASED;
+    return isLoading(state)
+        || (state.hasHold() && state.getHold().getPhase() != LayerHold.Phase.RELEASED);
+  }
+
+  /** Nobody ends the load of a layer that has been erased. */
+  public static boolean isLoading(LayerState state) {
+    return state.getLoad().getPhase() != ShardLoad.Phase.ENDED
+        && state.getLife() != LayerState.Life.DROPPED;
   }
 
   public static void requireWritable(LayerState state) {
     if (isHeld(state)) {
-      throw held();
+      throw held(state);
+    }
+  }
+
+  /** A merge must not go on beside a load, whose undoing would erase its pieces. */
+  public static void requireRoomFor(LayerState told, LayerState state) {
+    if (isLoading(state) && told.getHold().getPhase() != LayerHold.Phase.RELEASED) {
+      throw held(state);
     }
   }
 
@@ -71,7 +90,10 @@ public final class LayerHolds {
     return hold.getEpoch() == piece.getEpoch() && hold.getPhase() == LayerHold.Phase.DECIDED;
   }
 
-  private static Failure held() {
-    return LOCKED.because("a large merge is being written to the branch; try again shortly");
+  private static Failure held(LayerState state) {
+    return LOCKED.because(
+        isLoading(state)
+            ? "an import is loading the branch; wait for its end, or undo it with `branchgraph import --abandon`"
+            : "a large merge is being written to the branch; try again shortly");
   }
 }

@@ -16,10 +16,12 @@ public record MetaKeys(int shard) {
   static final char COMMITS = 'i';
   static final char JOURNAL = 'j';
   static final char LAYER = 'l';
+  static final char NAMED_RUN = 'n';
   static final char PREPARED = 'p';
   static final char REFUSAL = 'r';
   static final char SHARED = 'w';
   static final char STAGE = 't';
+  private static final char STORED_RUN = 'o';
   private static final char PROGRESS = 's';
   private static final char STAGED = 'u';
   private static final byte STAGED_GUARD = 0;
@@ -64,6 +66,24 @@ public record MetaKeys(int shard) {
 
   byte[] layer(int layer) {
     return start(LAYER, 4).putInt(layer).array();
+  }
+
+  /** A run of a load that the log has named. */
+  byte[] namedRun(int layer, long run) {
+    return start(NAMED_RUN, 12).putInt(layer).putLong(run).array();
+  }
+
+  /** One whose rows the store has. Replicas differ in these, and a snapshot copies them. */
+  public byte[] storedRun(int layer, long run) {
+    return start(STORED_RUN, 12).putInt(layer).putLong(run).array();
+  }
+
+  KeyRange namedRuns(int layer) {
+    return new KeyRange(Column.META, namedRun(layer, 0), namedRun(layer + 1, 0));
+  }
+
+  KeyRange storedRuns(int layer) {
+    return new KeyRange(Column.META, storedRun(layer, 0), storedRun(layer + 1, 0));
   }
 
   byte[] sharedWith(int other) {

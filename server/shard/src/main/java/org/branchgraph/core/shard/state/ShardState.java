@@ -32,12 +32,15 @@ import org.branchgraph.core.shard.EraEnd;
 import org.branchgraph.core.shard.Horizon;
 import org.branchgraph.core.shard.LayerHold;
 import org.branchgraph.core.shard.LayerState;
+import org.branchgraph.core.shard.LoadCommand;
+import org.branchgraph.core.shard.LoadRun;
 import org.branchgraph.core.shard.PackedPuts;
 import org.branchgraph.core.shard.Prepared;
 import org.branchgraph.core.shard.Progress;
 import org.branchgraph.core.shard.Refusal;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Rewrite;
+import org.branchgraph.core.shard.ShardLoad;
 import org.branchgraph.core.shard.SharedCommitList;
 import org.branchgraph.core.shard.Stage;
 import org.branchgraph.core.shard.StoredValues;
@@ -53,6 +56,7 @@ public final class ShardState {
   public final Stages stages;
   public final Activity activity;
   public final SharedCommits shared;
+  public final LoadRuns runs;
 
   private final Store store;
   private final MetaKeys keys;
@@ -89,6 +93,7 @@ public final class ShardState {
     stages = new Stages(store, keys, prepares);
     activity = new Activity(store, keys);
     shared = new SharedCommits(keys);
+    runs = new LoadRuns(store, keys);
   }
 
   public static void found(Batch batch, Progress.Builder start) {
@@ -115,6 +120,7 @@ public final class ShardState {
       each(MetaKeys.REFUSAL, Refusal.parser(), row -> refusals.put(row.getId(), row.getAttempt()));
       each(MetaKeys.LAYER, LayerState.parser(), row -> layers.put(row.getLayer(), row));
       each(MetaKeys.SHARED, SharedCommitList.parser(), shared::load);
+      each(MetaKeys.NAMED_RUN, LoadRun.parser(), runs::load);
       activity.load();
       store.noteShardBound(progress.getShard().getFrom());
       store.noteShardBound(progress.getShard().getTo());
@@ -129,6 +135,7 @@ public final class ShardState {
     refusals.clear();
     layers.clear();
     shared.clear();
+    runs.clear();
   }
 
   public Progress progress() {
@@ -429,8 +436,30 @@ public final class ShardState {
             next.setEnrolment(adminCommand.getEnrolment());
           }
         }
+        case LOAD -> advanceLoad(adminCommand.getLoad());
         case CLOSE -> {}
         case KIND_NOT_SET -> throw ofLaterRelease();
+      }
+    }
+
+    private void advanceLoad(LoadCommand command) {
+      int layer = command.getLayer();
+      ShardLoad before = layer(layer).getLoad();
+      ShardLoad after = runs.apply(command, layer(layer), next.getShard(), batch);
+      if (after.equals(before)) {
+        return;
+      }
+      layers.put(layer, layer(layer).toBuilder().setLayer(layer).setLoad(after).build());
+      batch.put(Column.META, keys.layer(layer), layer(layer).toByteArray());
+      if (after.getShownEpoch() != before.getShownEpoch()) {
+        long stamp = after.getShownAt();
+        noteStamp(layer, stamp);
+        next.setLoadedAt(Math.max(next.getLoadedAt(), stamp));
+        activity.written(
+            layer, stamp, Replica.holds(next.getShard(), Keys.firstPosition(layer)), batch);
+        // As a stage's, its keys are too many to be listed.
+        Commit.Builder commit = piece(layer, after.getEpoch(), stamp).setStage(after.getEpoch());
+        store(commit.setAuthor(command.getAuthor()).setMessage(command.getMessage()).build());
       }
     }
 
@@ -466,7 +495,8 @@ public final class ShardState {
       if (forgotten
           || (state.getLife() == LayerState.Life.LIVE
               && state.getEpoch() == 0
-              && !state.hasHold())) {
+              && !state.hasHold()
+              && !state.hasLoad())) {
         layers.remove(layer);
         batch.delete(Column.META, keys.layer(layer));
         return;
@@ -480,6 +510,7 @@ public final class ShardState {
         KeyRange.ofRecords(from, to).forEach(this::erase);
         erased.add(Range.closedOpen(from, to));
         stages.erase(layer, batch);
+        runs.erase(state, batch);
         activity.erase(layer, batch);
       }
     }
@@ -518,8 +549,10 @@ public final class ShardState {
         int layer = state.getLayer();
         if (Keys.firstPosition(layer + 1) > child.getFrom()) {
           batch.put(Column.META, childKeys.layer(layer), state.toByteArray());
+          runs.copy(state, childKeys, batch);
         }
         if (Keys.firstPosition(layer) >= child.getFrom()) {
+          runs.erase(state, batch);
           layers.remove(layer);
           batch.delete(Column.META, keys.layer(layer));
         }

@@ -78,6 +78,7 @@ import org.branchgraph.core.sync.lineage.SentLog;
 import org.branchgraph.core.sync.lineage.SyncPins;
 import org.branchgraph.core.sync.lineage.SyncedGoals;
 import org.branchgraph.core.sync.lineage.Telling;
+import org.branchgraph.core.sync.load.LoadJobs;
 import org.branchgraph.core.view.View;
 import org.branchgraph.core.view.ViewReader;
 import org.branchgraph.core.view.Views;
@@ -161,7 +162,12 @@ public final class SyncSource {
       overtakeLostStamps(caller, request.getHoldings(), deadline);
     }
     for (int tries = 0; ; tries++) {
-      List<NamedSnapshot> goals = snapshots.withAncestors(snapshots.latest(branches, deadline));
+      List<NamedSnapshot> latest = snapshots.latest(branches, deadline);
+      List<NamedSnapshot> goals =
+          snapshots.withAncestors(
+              request.getBackup()
+                  ? LoadJobs.beforeLoads(catalog.refresh(deadline), latest)
+                  : latest);
       awaitClock(goals);
       awaitParting(deadline);
       var marker =

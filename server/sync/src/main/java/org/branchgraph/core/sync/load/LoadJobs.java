@@ -1,0 +1,104 @@
+package org.branchgraph.core.sync.load;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.branchgraph.api.LoadRefusal;
+import org.branchgraph.api.LoadState.Phase;
+import org.branchgraph.api.NamedSnapshot;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.compare.Snapshots;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog's rows of loads. */
+public final class LoadJobs {
+  /** Keyed by the decimal layer. */
+  static final CatalogTable<LoadJob> TABLE = new CatalogTable<>("load", LoadJob.parser());
+
+  private LoadJobs() {}
+
+  static @Nullable LoadJob on(CatalogView catalog, int layer) {
+    return catalog.get(TABLE, Integer.toString(layer));
+  }
+
+  /** Whether a load holds the branch, which has nothing but root until that ends. */
+  public static boolean isFilling(CatalogView catalog, Branch branch) {
+    return on(catalog, branch.getId()) instanceof LoadJob job
+        && job.getCreatedIn() == branch.getCreatedIn()
+        && (phase(job) == Phase.OPEN || phase(job) == Phase.CHECKING);
+  }
+
+  /**
+   * Takes the branches that are being filled as they were before, so that a backup of the others
+   * need not wait. The catalog must be newer than the snapshots.
+   */
+  public static List<NamedSnapshot> beforeLoads(CatalogView catalog, List<NamedSnapshot> latest) {
+    List<NamedSnapshot> readable = new ArrayList<>();
+    boolean keepsStamp = false;
+    for (NamedSnapshot each : latest) {
+      NamedSnapshot.Builder goal = each.toBuilder();
+      Branch branch = Snapshots.branch(catalog, each.getSnapshot().getBranch());
+      if (isFilling(catalog, branch) && branch.getReadableUntil() < each.getSnapshot().getStamp()) {
+        goal.getSnapshotBuilder().setStamp(branch.getReadableUntil());
+      } else {
+        keepsStamp |= !branch.getMirror();
+      }
+      readable.add(goal.build());
+    }
+    // A backup is known by its highest stamp, which must be a new one.
+    return keepsStamp ? readable : latest;
+  }
+
+  /** Null once it has been erased. */
+  static @Nullable Branch branchOf(CatalogView catalog, LoadJob job) {
+    Branch branch = catalog.branch(job.getLayer());
+    return branch != null && branch.getCreatedIn() == job.getCreatedIn() ? branch : null;
+  }
+
+  static Phase phase(LoadJob job) {
+    return job.getState().getPhase();
+  }
+
+  static boolean hasEnded(LoadJob job) {
+    return phase(job) == Phase.COMMITTED || phase(job) == Phase.UNDONE;
+  }
+
+  static boolean isCommit(LoadJob job) {
+    return phase(job) == Phase.COMMITTING || phase(job) == Phase.COMMITTED;
+  }
+
+  static boolean isUndecided(LoadJob job) {
+    return phase(job) == Phase.OPENING || phase(job) == Phase.OPEN || phase(job) == Phase.CHECKING;
+  }
+
+  static LoadJob.Builder in(Phase phase, LoadJob job) {
+    return job.toBuilder().setState(job.getState().toBuilder().setPhase(phase));
+  }
+
+  static LoadJob.Builder refused(LoadJob job, LoadRefusal.Builder refusal) {
+    LoadJob.Builder undoing = in(Phase.UNDOING, job);
+    undoing.getStateBuilder().setRefusal(refusal);
+    return undoing;
+  }
+
+  static LoadRefusal.Builder because(String message) {
+    return LoadRefusal.newBuilder().setMessage(message);
+  }
+
+  /** Also keeps the branch's weak reads below the load's stamp for as long as it is undecided. */
+  static LoadJob put(Catalog.Update update, LoadJob.Builder changed) {
+    LoadJob job = changed.build();
+    update.put(TABLE, Integer.toString(job.getLayer()), job);
+    long stamp = job.getState().getStamp();
+    if (stamp != 0 && branchOf(update, job) instanceof Branch branch) {
+      if (isUndecided(job) && branch.getReadableUntil() == 0) {
+        update.put(branch.toBuilder().setReadableUntil(stamp - 1));
+      } else if (!isUndecided(job) && branch.getReadableUntil() == stamp - 1) {
+        update.put(branch.toBuilder().clearReadableUntil());
+      }
+    }
+    return job;
+  }
+}
