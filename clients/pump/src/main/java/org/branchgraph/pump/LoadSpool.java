@@ -176,7 +176,7 @@ public final class LoadSpool {
 
     Runs(int slice) {
       // Else all processes of a load would be at the same few nodes at any time.
-      int first = (int) (bytes() % RANGES);
+      int first = bytes() <= runBytes ? 0 : (int) (bytes() % RANGES);
       next = first + slice * RANGES / slices();
       end = first + (slice + 1) * RANGES / slices();
     }

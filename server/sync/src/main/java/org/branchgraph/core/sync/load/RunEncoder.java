@@ -1,5 +1,7 @@
 package org.branchgraph.core.sync.load;
 
+import java.util.stream.IntStream;
+import java.util.Comparator;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import com.google.protobuf.ByteString;
@@ -54,12 +56,13 @@ final class RunEncoder {
     }
     List<Row> rows = encoder.rows;
     rows.sort((one, other) -> Arrays.compareUnsigned(one.key(), other.key()));
-    for (int i = 1; i < rows.size(); i++) {
-      if (Arrays.equals(rows.get(i - 1).key(), rows.get(i).key())) {
-        return refused(repeated(Keys.recordKey(rows.get(i).key())));
-      }
-    }
-    return new Run(rows, null);
+    // An entity's second row may be the cause of its links' too.
+    return IntStream.range(1, rows.size())
+        .filter(i -> Arrays.equals(rows.get(i - 1).key(), rows.get(i).key()))
+        .mapToObj(i -> Keys.recordKey(rows.get(i).key()))
+        .min(Comparator.comparing(Keys::part))
+        .map(key -> refused(repeated(key)))
+        .orElseGet(() -> new Run(rows, null));
   }
 
   private static Run refused(LoadRefusal.Builder refusal) {
