@@ -1,15 +1,15 @@
 package org.branchgraph.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.branchgraph.api.Isolation.WEAK;
+import static org.branchgraph.client.Isolation.WEAK;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CancellationException;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.nio.file.Files;
-import java.util.function.IntFunction;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import org.branchgraph.api.LogRequest;
 import org.branchgraph.client.BulkLoads;
 import org.junit.jupiter.api.Test;
@@ -87,7 +87,7 @@ class ImportByFilesTest extends Imports {
   }
 
   private static void stopAtSending(String line) {
-    if (line.contains("bytes sent")) {
+    if (line.contains("loading by files")) {
       throw new CancellationException();
     }
   }

@@ -91,6 +91,7 @@ final class ImportCommits {
       return false;
     }
     if (state.getPhase() == LoadState.Phase.OPEN) {
+      progress.note("loading by files; the branch takes no commits until that has ended");
       progress.begin("bytes sent", rows.bytes());
       state = load.send(rows, Workers.threads(PartLoad.CALLS_AT_ONCE), progress::add);
     }

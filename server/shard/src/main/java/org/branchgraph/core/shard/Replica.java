@@ -1,6 +1,5 @@
 package org.branchgraph.core.shard;
 
-import org.branchgraph.core.shard.load.ReplicaLoads;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
@@ -37,6 +36,7 @@ import org.branchgraph.core.shard.cache.RowCache;
 import org.branchgraph.core.shard.leader.Proposer;
 import org.branchgraph.core.shard.leader.ShardLeader;
 import org.branchgraph.core.shard.load.Deposits;
+import org.branchgraph.core.shard.load.ReplicaLoads;
 import org.branchgraph.core.shard.read.EraCheck;
 import org.branchgraph.core.shard.read.ReplicaReads;
 import org.branchgraph.core.shard.read.ReplicaRecords;
@@ -45,7 +45,6 @@ import org.branchgraph.core.shard.read.TypeLists;
 import org.branchgraph.core.shard.read.Watches;
 import org.branchgraph.core.shard.state.ChangedPositions;
 import org.branchgraph.core.shard.state.Journal;
-import org.branchgraph.core.shard.state.LayerHolds;
 import org.branchgraph.core.shard.state.Locks;
 import org.branchgraph.core.shard.state.MetaKeys;
 import org.branchgraph.core.shard.state.ReadWriteSet;

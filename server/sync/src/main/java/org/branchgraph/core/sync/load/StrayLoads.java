@@ -1,7 +1,7 @@
 package org.branchgraph.core.sync.load;
 
-import java.util.Objects;
 import java.util.Collection;
+import java.util.Objects;
 import org.branchgraph.api.LoadState.Phase;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
