@@ -219,7 +219,8 @@ class ParallelLinks(_message.Message):
     def __init__(self, type: _Optional[str] = ..., other_end: _Optional[str] = ...) -> None: ...
 
 class Replies(_message.Message):
-    __slots__ = ["cut_off", "draining", "end", "nodes", "now", "partners", "queued_millis", "replies", "shut_out"]
+    __slots__ = ["cold", "cut_off", "draining", "end", "nodes", "now", "partners", "queued_millis", "replies", "shut_out"]
+    COLD_FIELD_NUMBER: _ClassVar[int]
     CUT_OFF_FIELD_NUMBER: _ClassVar[int]
     DRAINING_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
@@ -229,6 +230,7 @@ class Replies(_message.Message):
     QUEUED_MILLIS_FIELD_NUMBER: _ClassVar[int]
     REPLIES_FIELD_NUMBER: _ClassVar[int]
     SHUT_OUT_FIELD_NUMBER: _ClassVar[int]
+    cold: bool
     cut_off: bool
     draining: bool
     end: _graph_pb2.Problem
@@ -238,7 +240,7 @@ class Replies(_message.Message):
     queued_millis: int
     replies: _containers.RepeatedCompositeFieldContainer[Reply]
     shut_out: ShutOutNodes
-    def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., now: _Optional[int] = ..., draining: bool = ..., cut_off: bool = ..., nodes: _Optional[_Iterable[str]] = ..., partners: _Optional[_Iterable[str]] = ..., queued_millis: _Optional[int] = ..., shut_out: _Optional[_Union[ShutOutNodes, _Mapping]] = ..., end: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ...) -> None: ...
+    def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., now: _Optional[int] = ..., draining: bool = ..., cut_off: bool = ..., nodes: _Optional[_Iterable[str]] = ..., partners: _Optional[_Iterable[str]] = ..., cold: bool = ..., queued_millis: _Optional[int] = ..., shut_out: _Optional[_Union[ShutOutNodes, _Mapping]] = ..., end: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ...) -> None: ...
 
 class Reply(_message.Message):
     __slots__ = ["better_lane", "better_node", "committed", "entities", "frame", "id", "ids", "links", "links_version", "problem", "query", "read_set", "snapshot", "snapshot_age_millis", "snapshot_may_trail", "stretches"]

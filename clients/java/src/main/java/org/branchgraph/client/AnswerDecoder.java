@@ -72,6 +72,7 @@ final class AnswerDecoder {
         case 7 << 3 | NUMBER -> answers.queuedMillis = in.readUInt32();
         case 8 << 3 | SIZED -> answers.shutOut = generated(ShutOutNodes.parser());
         case 15 << 3 | SIZED -> answers.end = generated(Problem.parser());
+        case 90 << 3 | NUMBER -> answers.cold = in.readBool();
         default -> in.skipField(tag);
       }
     }

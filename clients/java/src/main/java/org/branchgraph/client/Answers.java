@@ -17,4 +17,5 @@ final class Answers {
   int queuedMillis;
   boolean draining;
   boolean cutOff;
+  boolean cold;
 }

@@ -31,6 +31,9 @@ final class Attempts {
 
   private static final int CALLS_PER_STANDBY = 256;
 
+  /** A cold one gets so many times as much, which has its code compiled within a minute. */
+  private static final int TIMES_WHILE_COLD = 16;
+
   private final Nodes nodes;
 
   /** The one pool that connects to lanes: a second connection to a lane would halve its batches. */
@@ -99,10 +102,13 @@ final class Attempts {
    */
   Node nextOrStandby(String hint, int lane) {
     int draw = ThreadLocalRandom.current().nextInt(CALLS_PER_STANDBY);
-    boolean due = draw < STANDBYS && failures == 0 && search == null && !hint.isEmpty();
-    Node partner = due && nodes.knows(hint) ? nodes.healthyPartner(hint, draw) : null;
+    boolean due = draw < STANDBYS * TIMES_WHILE_COLD && failures == 0 && search == null && !hint.isEmpty();
+    Node partner = due && nodes.knows(hint) ? nodes.healthyPartner(hint, draw % STANDBYS) : null;
     Node standby = partner == null || lane == 0 ? partner : lanes.onLane(partner.address(), lane);
-    if (standby != null && standby.isHealthy() && standby.session().isGreeted()) {
+    if (standby != null
+        && (draw < STANDBYS || standby.isCold())
+        && standby.isHealthy()
+        && standby.session().isGreeted()) {
       startsNow();
       return standby;
     }

@@ -63,6 +63,7 @@ final class Node {
 
   private final RetryBudget retries = new RetryBudget();
   private volatile List<String> partners = List.of();
+  private volatile boolean cold;
   private volatile @Nullable Session session;
   private volatile boolean failedBefore;
   private volatile long openedAt;
@@ -90,6 +91,15 @@ final class Node {
   /** The nodes that hold the same shards, and take over if this one fails. */
   List<String> partners() {
     return partners;
+  }
+
+  /** Whether it has asked for more of its partners' work, to be fit to take that over. */
+  boolean isCold() {
+    return cold;
+  }
+
+  void setCold(boolean now) {
+    cold = now;
   }
 
   void heardOfPartners(List<String> addresses) {

@@ -417,6 +417,7 @@ final class Session implements Connection.Listener {
     }
     if (!answers.partners.isEmpty()) {
       node.heardOfPartners(answers.partners);
+      node.setCold(answers.cold);
     }
     if (!greeted) {
       greeted = true;

@@ -48,6 +48,7 @@ final class ScriptedNode implements AutoCloseable {
   final AtomicBoolean hasNoQueueOnce = new AtomicBoolean();
   volatile boolean draining;
   volatile boolean cutOff;
+  volatile boolean cold;
   volatile List<String> peers = List.of();
   volatile List<String> partners = List.of();
   private volatile boolean frozen;
@@ -103,6 +104,7 @@ final class ScriptedNode implements AutoCloseable {
             .setNow(42)
             .setDraining(draining)
             .setCutOff(cutOff)
+            .setCold(cold)
             .setQueuedMillis(hasNoQueueOnce.getAndSet(false) ? 0 : queuedMillis)
             .addAllNodes(peers)
             .addAllPartners(partners);

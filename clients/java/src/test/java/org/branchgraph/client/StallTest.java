@@ -87,6 +87,19 @@ class StallTest {
     assertThat(partner.commits()).hasSizeGreaterThanOrEqualTo(3);
   }
 
+  /** At the usual share, 100,000 commits would bring it about 400. */
+  @Test
+  void aPartnerThatSaysThatItIsColdGetsFarMore() {
+    partner.partners = List.of(leader.address());
+    partner.cold = true;
+    for (int i = 0; i < 200 && partner.commits().size() < 800; i++) {
+      var writes = new CompletableFuture<?>[500];
+      Arrays.setAll(writes, unused -> write());
+      CompletableFuture.allOf(writes).join();
+    }
+    assertThat(partner.commits()).hasSizeGreaterThanOrEqualTo(800);
+  }
+
   private Reply.Builder afterStall() {
     Uninterruptibles.awaitUninterruptibly(over);
     return committed(1);

@@ -120,6 +120,7 @@ public final class Node {
     Queries queries = new Queries(router, sites, heap.heapBytes(), clock);
     Gateway gateway = new Gateway(rpc, access, clock, router, cache, heap, recentUsers, queries);
     gateway.transactions().setPresence(membership.lease());
+    gateway.sessions().askForWorkWhile(membership::isColdInBusyCluster);
     Api api = new Api();
     Services services =
         new Services(host, membership, gateway, membership.hostOn(rpc, router), api);

@@ -222,6 +222,11 @@ public final class Membership {
     warming.use(warmUp);
   }
 
+  /** Any lane may ask. */
+  public boolean isColdInBusyCluster() {
+    return warming.isColdInBusyCluster();
+  }
+
   public Identity identity() {
     return rejoining;
   }

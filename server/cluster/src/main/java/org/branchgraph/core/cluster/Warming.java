@@ -52,7 +52,7 @@ public final class Warming {
   private @Nullable WarmUp warmUp;
   private volatile State state = State.COLD;
   private boolean hasWarmerPeers = true;
-  private boolean busy;
+  private volatile boolean busy;
   private volatile boolean finished;
   private int busyReports;
 
@@ -146,6 +146,10 @@ public final class Warming {
 
   void stop() {
     state = State.OVER;
+  }
+
+  boolean isColdInBusyCluster() {
+    return busy && state == State.COLD && warmUp != null;
   }
 
   /** Whether the node had better leave the lead to others. Those that prepare all do so at once. */

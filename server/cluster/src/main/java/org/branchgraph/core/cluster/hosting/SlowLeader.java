@@ -112,6 +112,8 @@ public final class SlowLeader {
   /** Of the groups that it led at the last look: their totals, and their requests a second. */
   private Map<Integer, Long> totals = Map.of();
 
+  private long countedNanos;
+
   private final Map<Integer, Double> rates = new LinkedHashMap<>();
 
   /** A second, over the last few seconds in which all was well. */
@@ -161,7 +163,7 @@ public final class SlowLeader {
     LaneSample period = now.since(sampled);
     sampled = now;
     lastBusy = period.busy();
-    double requests = countRequests(period);
+    double requests = countRequests();
     boolean atWork = requests >= AT_WORK_REQUESTS;
     if (atWork) {
       fitness.watchPackets();
@@ -206,7 +208,10 @@ public final class SlowLeader {
   }
 
   /** Returns how many a second it leads. The rates are smoothed, so a pause does not end work. */
-  private double countRequests(LaneSample period) {
+  private double countRequests() {
+    // Not the look's period, which leaves out the lane's trials.
+    long elapsedNanos = Math.max(1, lane.nanos() - countedNanos);
+    countedNanos = lane.nanos();
     Map<Integer, Long> before = totals;
     totals = new HashMap<>();
     List<Integer> led = site.led();
@@ -215,7 +220,7 @@ public final class SlowLeader {
     for (int group : led) {
       long total = site.requests(group);
       totals.put(group, total);
-      double rate = (total - before.getOrDefault(group, total)) * 1e9 / period.nanos();
+      double rate = (total - before.getOrDefault(group, total)) * 1e9 / elapsedNanos;
       sum += rates.merge(group, rate, (old, latest) -> old + (latest - old) / RATE_LOOKS);
     }
     return sum;

@@ -1,5 +1,6 @@
 package org.branchgraph.core.transaction.session;
 
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.LinkedHashMap;
@@ -35,10 +36,15 @@ public final class Referrals {
   public static final int NODES_NAMED = 8;
   private static final long PING_MILLIS = 250;
 
+  /** The optimizing compiler takes a method up only after thousands of calls. */
+  private static final int TRANSACTIONS_TO_WARM = 10_000;
+
   private final Rpc rpc;
   private final Router router;
   private final Catalog catalog;
   private final Fallbacks fallbacks;
+  private BooleanSupplier mayBeCold = () -> false;
+  private long transactions;
   private boolean draining;
   private Replies others = Replies.getDefaultInstance();
   private long othersVersion = -1;
@@ -51,6 +57,10 @@ public final class Referrals {
     this.router = router;
     this.catalog = catalog;
     othersDueNanos = rpc.lane().nanos();
+  }
+
+  void askForWorkWhile(BooleanSupplier cold) {
+    mayBeCold = cold;
   }
 
   /** From now on, clients are to go elsewhere. */
@@ -79,6 +89,7 @@ public final class Referrals {
 
   /** Adds where the branch's next transactions had best go. */
   void advise(Begin begin, ReplyDraft reply) {
+    transactions++;
     CatalogView map = catalog.view();
     try {
       if (begin.getStretches()) {
@@ -140,7 +151,7 @@ public final class Referrals {
               .addAllPartners(clientAddresses(map, partners(map)))
               .build();
     }
-    batch.mergeFrom(others);
+    batch.mergeFrom(others).setCold(transactions < TRANSACTIONS_TO_WARM && mayBeCold.getAsBoolean());
   }
 
   /** The default instance while no key has been shut out. */

@@ -1,5 +1,6 @@
 package org.branchgraph.core.transaction.session;
 
+import java.util.function.BooleanSupplier;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -136,5 +137,10 @@ public final class Sessions {
   /** Whether a client still has a transaction open that began before {@link #drain}. */
   public boolean hasEarlierTransactions() {
     return open.stream().anyMatch(session -> session.hasOpenFrom(drainedNanos));
+  }
+
+  /** While this holds, and until the lane has had enough of them, it asks for transactions. */
+  public void askForWorkWhile(BooleanSupplier cold) {
+    referrals.askForWorkWhile(cold);
   }
 }
