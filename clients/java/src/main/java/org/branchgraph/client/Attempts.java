@@ -102,7 +102,8 @@ final class Attempts {
    */
   Node nextOrStandby(String hint, int lane) {
     int draw = ThreadLocalRandom.current().nextInt(CALLS_PER_STANDBY);
-    boolean due = draw < STANDBYS * TIMES_WHILE_COLD && failures == 0 && search == null && !hint.isEmpty();
+    boolean due =
+        draw < STANDBYS * TIMES_WHILE_COLD && failures == 0 && search == null && !hint.isEmpty();
     Node partner = due && nodes.knows(hint) ? nodes.healthyPartner(hint, draw % STANDBYS) : null;
     Node standby = partner == null || lane == 0 ? partner : lanes.onLane(partner.address(), lane);
     if (standby != null

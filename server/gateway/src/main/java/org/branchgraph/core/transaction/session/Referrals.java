@@ -1,6 +1,5 @@
 package org.branchgraph.core.transaction.session;
 
-import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.LinkedHashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.branchgraph.api.Begin;
@@ -151,7 +151,9 @@ public final class Referrals {
               .addAllPartners(clientAddresses(map, partners(map)))
               .build();
     }
-    batch.mergeFrom(others).setCold(transactions < TRANSACTIONS_TO_WARM && mayBeCold.getAsBoolean());
+    batch
+        .mergeFrom(others)
+        .setCold(transactions < TRANSACTIONS_TO_WARM && mayBeCold.getAsBoolean());
   }
 
   /** The default instance while no key has been shut out. */

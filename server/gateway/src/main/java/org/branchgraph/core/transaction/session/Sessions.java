@@ -1,9 +1,9 @@
 package org.branchgraph.core.transaction.session;
 
-import java.util.function.BooleanSupplier;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.branchgraph.core.api.Caller;
