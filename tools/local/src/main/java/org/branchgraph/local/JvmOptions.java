@@ -42,8 +42,8 @@ final class JvmOptions {
   /** The rest is for the stores' caches, the page cache and clients. */
   private static final double HEAPS_SHARE_OF_MEMORY = 0.3;
 
-  /** Huge pages round every region of memory up, which small nodes cannot afford. */
-  private static final long HUGE_PAGES_FROM_MIB = 1024;
+  /** Huge pages take about 20 MB more, which the smallest nodes cannot afford. */
+  private static final long HUGE_PAGES_FROM_MIB = 512;
 
   private static final int PAUSE_THREADS_MAX = 8;
 
