@@ -19,6 +19,9 @@ final class Ceiling {
   /** Enough for a sync, and for the heartbeat that reports it. */
   private static final long LEAD_MIN = 600 * Stamps.MILLISECOND;
 
+  /** A successor waits this out, so no more is promised. A read beyond it takes an entry. */
+  private static final long PROMISE_LEAD = 225 * Stamps.MILLISECOND;
+
   private final GroupLedger ledger;
   private final Wal wal;
   private final Background syncs;
@@ -41,6 +44,11 @@ final class Ceiling {
       durable = highest();
     }
     return durable;
+  }
+
+  /** The stamp to promise with a heartbeat. */
+  long toPromise(Clock clock) {
+    return Math.min(durable(), clock.now() + PROMISE_LEAD);
   }
 
   synchronized void keepAhead(Clock clock, Lane lane) {

@@ -7,7 +7,6 @@ import java.util.function.IntFunction;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Lane;
-import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.raft.format.Beat;
 import org.branchgraph.raft.format.Envelope;
 import org.branchgraph.raft.format.Support;
@@ -21,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class FollowedCohort implements Cohort {
   /** One beat is missed. The members wake in good time for their elections. */
   private static final long SILENCE_NANOS_MAX = 375_000_000;
-
-  /** A successor waits this out, so no more is reported. A read beyond it wakes its group. */
-  private static final long CEILING_LEAD = 225 * Stamps.MILLISECOND;
 
   private final long id;
   private final Lane lane;
@@ -93,7 +89,7 @@ final class FollowedCohort implements Cohort {
     boolean doubted = recipient.driver().detectorOf(sender.getNode()).awaitsAnswer();
     if (!doubted && recipient.clock() instanceof Clock clock) {
       own.keepAhead(clock, lane);
-      reported = Math.max(reported, Math.min(own.durable(), clock.now() + CEILING_LEAD));
+      reported = Math.max(reported, own.toPromise(clock));
     }
     Support.Builder support =
         Support.newBuilder()

@@ -27,6 +27,8 @@ import org.branchgraph.raft.format.Envelope;
  * acknowledgement = header index(8)
  * heartbeat       = header commit(8) round(8)
  * heartbeat reply = header round(8)
+ * closing         = heartbeat closed(8)
+ * promise         = heartbeat reply promised(8)
  * other           = length(4) protobuf
  * header          = group(4) from(4) to(4) counter(8) heard(8) checked(8) term(8)
  * entry           = term(8) length(4) data
@@ -38,6 +40,8 @@ public final class Packet {
   private static final byte ACKNOWLEDGEMENT = 2;
   private static final byte HEARTBEAT = 3;
   private static final byte HEARTBEAT_REPLY = 4;
+  private static final byte CLOSING = 5;
+  private static final byte PROMISE = 6;
 
   private static final int HEADER_BYTES = 3 * Integer.BYTES + 4 * Long.BYTES;
   private static final VarHandle INT =
@@ -78,7 +82,8 @@ public final class Packet {
         + switch (kindOf(envelope)) {
           case APPEND -> HEADER_BYTES + bytesOf(envelope.getMessage().getAppend());
           case ACKNOWLEDGEMENT, HEARTBEAT_REPLY -> HEADER_BYTES + Long.BYTES;
-          case HEARTBEAT -> HEADER_BYTES + 2 * Long.BYTES;
+          case HEARTBEAT, PROMISE -> HEADER_BYTES + 2 * Long.BYTES;
+          case CLOSING -> HEADER_BYTES + 3 * Long.BYTES;
           default -> Integer.BYTES + envelope.getSerializedSize();
         };
   }
@@ -99,8 +104,9 @@ public final class Packet {
     return switch (message.getKindCase()) {
       case APPEND -> changesVoters(message.getAppend()) ? OTHER : APPEND;
       case APPEND_REPLY -> accepts(message.getAppendReply()) ? ACKNOWLEDGEMENT : OTHER;
-      case HEARTBEAT -> HEARTBEAT;
-      case HEARTBEAT_REPLY -> HEARTBEAT_REPLY;
+      case HEARTBEAT -> message.getHeartbeat().hasClosed() ? CLOSING : HEARTBEAT;
+      case HEARTBEAT_REPLY ->
+          message.getHeartbeatReply().getPromised() != 0 ? PROMISE : HEARTBEAT_REPLY;
       default -> OTHER;
     };
   }
@@ -136,11 +142,19 @@ public final class Packet {
     switch (kind) {
       case APPEND -> putAppend(message.getAppend());
       case ACKNOWLEDGEMENT -> putLong(message.getAppendReply().getIndex());
-      case HEARTBEAT -> {
+      case HEARTBEAT, CLOSING -> {
         putLong(message.getHeartbeat().getCommit());
         putLong(message.getHeartbeat().getRound());
+        if (kind == CLOSING) {
+          putLong(message.getHeartbeat().getClosed());
+        }
       }
-      case HEARTBEAT_REPLY -> putLong(message.getHeartbeatReply().getRound());
+      case HEARTBEAT_REPLY, PROMISE -> {
+        putLong(message.getHeartbeatReply().getRound());
+        if (kind == PROMISE) {
+          putLong(message.getHeartbeatReply().getPromised());
+        }
+      }
       default -> throw unknown(kind);
     }
   }
@@ -162,11 +176,16 @@ public final class Packet {
     switch (kind) {
       case APPEND -> message.setAppend(getAppend());
       case ACKNOWLEDGEMENT -> message.setAppendReply(AppendReply.newBuilder().setIndex(getLong()));
-      case HEARTBEAT ->
-          message.setHeartbeat(
-              LeaderHeartbeat.newBuilder().setCommit(getLong()).setRound(getLong()));
-      case HEARTBEAT_REPLY ->
-          message.setHeartbeatReply(HeartbeatReply.newBuilder().setRound(getLong()));
+      case HEARTBEAT, CLOSING -> {
+        LeaderHeartbeat.Builder heartbeat =
+            LeaderHeartbeat.newBuilder().setCommit(getLong()).setRound(getLong());
+        message.setHeartbeat(kind == CLOSING ? heartbeat.setClosed(getLong()) : heartbeat);
+      }
+      case HEARTBEAT_REPLY, PROMISE ->
+          message.setHeartbeatReply(
+              HeartbeatReply.newBuilder()
+                  .setRound(getLong())
+                  .setPromised(kind == PROMISE ? getLong() : 0));
       default -> throw unknown(kind);
     }
     return envelope.setMessage(message).build();

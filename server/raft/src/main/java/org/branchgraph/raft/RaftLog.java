@@ -133,6 +133,21 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public void askForPromises(long closed) {
+    if (member.proposals() instanceof Proposals proposals) {
+      member.promises().ask(proposals.leader(), closed);
+      prepareToPromise();
+    }
+  }
+
+  @Override
+  public long promisedByAll() {
+    Proposals proposals = member.proposals();
+    long stamp = proposals == null ? 0 : member.promises().gather(proposals.leader());
+    return stamp != 0 && promise(stamp) != null ? stamp : 0;
+  }
+
+  @Override
   public void prepareToPromise() {
     member.promise(0);
   }

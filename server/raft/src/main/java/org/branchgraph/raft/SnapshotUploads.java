@@ -16,6 +16,7 @@ import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.raft.consensus.LogPoint;
 import org.branchgraph.raft.consensus.Raft;
 import org.branchgraph.raft.consensus.RaftLeader;
 import org.branchgraph.raft.format.Envelope;
@@ -78,6 +79,16 @@ final class SnapshotUploads {
     this.host = host;
     this.machine = machine;
     this.post = post;
+  }
+
+  /** What the first chunk says of the log. */
+  static SnapshotChunk startAt(LogPoint point, EntryLog entries) {
+    return SnapshotChunk.newBuilder()
+        .setPoint(point)
+        .setTerm(entries.term())
+        .setBaseIndex(entries.baseIndex())
+        .addAllTermEnds(entries.termEndsUpTo(point.getIndex()))
+        .build();
   }
 
   /** Whether a member is fetching a snapshot, loading it, or catching up from it. */

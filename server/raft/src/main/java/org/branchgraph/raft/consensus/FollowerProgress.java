@@ -34,6 +34,9 @@ final class FollowerProgress {
   /** The last round of heartbeats that it has answered. */
   long round;
 
+  /** The highest stamp that it has promised in this term. */
+  long promised;
+
   /** Whether thrift turns to it: it is among the first that make a quorum with their leader. */
   boolean prompt;
 

@@ -62,6 +62,12 @@ public final class RaftLeader implements Role {
   /** Thrift holds back neither the entries up to here nor the news of their commit. */
   private long spreadIndex;
 
+  /** For the next routine heartbeats: no entry after that one commits anything up to the stamp. */
+  private long closedIndex;
+
+  private long closed;
+  private boolean asksForPromises;
+
   /** For how long the others have committed entries that its own disk lacks. */
   private int outrunTicks;
 
@@ -153,6 +159,23 @@ public final class RaftLeader implements Role {
   /** Has every follower get the entries so far at once, and then hear of their commit at once. */
   public void spread() {
     spreadIndex = log.lastIndex();
+  }
+
+  /** Has the heartbeats of the next tick ask for promises, and tell of a closed stamp. */
+  public void askForPromises(long index, long stamp) {
+    asksForPromises = true;
+    closedIndex = index;
+    closed = stamp;
+  }
+
+  /** The highest stamp that all other voters have promised. */
+  public long promisedByOthers() {
+    long lowest = Long.MAX_VALUE;
+    for (Member voter : voters.all()) {
+      FollowerProgress progress = others.get(voter);
+      lowest = progress == null ? lowest : Math.min(lowest, progress.promised);
+    }
+    return lowest;
   }
 
   /** Those of the followers that thrift has turned to that still owe the entry or the round. */
@@ -305,6 +328,7 @@ public final class RaftLeader implements Role {
     if (heartbeat) {
       catchUpDue = true;
       sendHeartbeats();
+      asksForPromises = false;
     }
   }
 
@@ -374,6 +398,7 @@ public final class RaftLeader implements Role {
     FollowerProgress progress = heardFrom(from);
     if (progress != null) {
       progress.round = Math.max(progress.round, reply.getRound());
+      progress.promised = Math.max(progress.promised, reply.getPromised());
       confirmedRound = Math.max(confirmedRound, quorumReached(each -> each.round));
       if (returned && progress.match < log.lastIndex()) {
         probe(from, progress);
@@ -454,6 +479,9 @@ public final class RaftLeader implements Role {
     progress.announced = Math.max(progress.announced, known);
     LeaderHeartbeat.Builder heartbeat =
         LeaderHeartbeat.newBuilder().setCommit(known).setRound(confirmedRound < round ? round : 0);
+    if (asksForPromises) {
+      heartbeat.setClosed(known >= closedIndex ? closed : 0);
+    }
     outbox.send(member, message().setHeartbeat(heartbeat).build());
   }
 

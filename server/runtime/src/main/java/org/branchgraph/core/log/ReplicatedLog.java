@@ -68,6 +68,20 @@ public interface ReplicatedLog {
    */
   @Nullable Promised promise(long stamp);
 
+  /**
+   * For {@link StateMachine#beforeHeartbeat}: has that heartbeat ask every follower for a
+   * {@linkplain #promise promise}, and tell it a stamp as {@link #announceClosed} does, unless that
+   * is 0.
+   */
+  void askForPromises(long closed);
+
+  /**
+   * On the leader: the stamp that every voter has {@linkplain #promise promised} in this term, or
+   * 0. A majority would not do, since one of its disks may go back. The voters do not change until
+   * another entry is proposed.
+   */
+  long promisedByAll();
+
   /** Moves the node's ceiling on, so that a promise can be given a moment later. */
   void prepareToPromise();
 

@@ -33,6 +33,8 @@ public interface StateMachine {
   default boolean canApply(ByteString entry) {
     return true;
   }
+  /** Comes four times a second, unless the group has quiesced. */
+  default void beforeHeartbeat() {}
 
   /** Applies a committed entry. Indexes rise, with gaps. */
   void apply(long index, ByteString entry);

@@ -6,6 +6,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Range;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,7 @@ import org.branchgraph.core.shard.cache.AnswerCache;
 import org.branchgraph.core.shard.cache.RecentPast;
 import org.branchgraph.core.shard.cache.ReplicaRows;
 import org.branchgraph.core.shard.cache.RowCache;
+import org.branchgraph.core.shard.leader.Ceilings;
 import org.branchgraph.core.shard.leader.Proposer;
 import org.branchgraph.core.shard.leader.ShardLeader;
 import org.branchgraph.core.shard.load.Deposits;
@@ -368,17 +370,6 @@ public final class Replica implements StateMachine {
     return state.freedBytes;
   }
 
-  /** Covers the content of all layers that were erased since the last call. */
-  public Optional<KeyRange> takeErasedContent() {
-    if (state.erased.isEmpty()) {
-      return Optional.empty();
-    }
-    Range<Long> all = state.erased.span();
-    state.erased.clear();
-    return Optional.of(
-        KeyRange.ofPositions(Column.CONTENT, all.lowerEndpoint(), all.upperEndpoint()));
-  }
-
   /** The ranges of the stages that have ended since the last call. */
   public List<KeyRange> takeEndedStages() {
     return state.stages.takeEnded();
@@ -406,6 +397,13 @@ public final class Replica implements StateMachine {
   @Override
   public boolean probesLeader() {
     return state.progress().getVersion() >= ClusterVersion.SINCE_0_6_0;
+  }
+
+  @Override
+  public void beforeHeartbeat() {
+    if (leader != null && probesLeader()) {
+      leader.proposer.beforeHeartbeat();
+    }
   }
 
   @Override
@@ -461,13 +459,13 @@ public final class Replica implements StateMachine {
   public void lead(long term) {
     follow(null);
     electedFor = term;
-    takeOffice(term, Proposer.inheritedCeiling(state.progress(), log()));
+    takeOffice(term, Ceilings.inherited(state.progress(), log()));
   }
 
   private void takeOffice(long term, long ceiling) {
     if (electedFor != term) {
       return;
-    } else if (Proposer.wouldStartAhead(clock, ceiling)) {
+    } else if (Ceilings.wouldStartAhead(clock, ceiling)) {
       lane.schedule(START_POLL_MILLIS, () -> takeOffice(term, ceiling));
       return;
     }

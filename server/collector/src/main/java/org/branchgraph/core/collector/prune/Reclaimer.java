@@ -86,7 +86,9 @@ public final class Reclaimer {
    */
   private void noteErasedContent() {
     List<KeyRange> erased =
-        replicas.all().stream().flatMap(replica -> replica.takeErasedContent().stream()).toList();
+        replicas.all().stream()
+            .flatMap(replica -> replica.state().takeErasedContent().stream())
+            .toList();
     if (!erased.isEmpty()
         && lane.offload(() -> store.approximateBytes(ALL_CONTENT)).await() >= FREED_BYTES_MIN) {
       dead.addAll(erased);

@@ -3,6 +3,7 @@ package org.branchgraph.core.shard.leader;
 import static org.branchgraph.core.runtime.Failure.Kind.NO_REPLY;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.common.primitives.Longs;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -30,29 +31,17 @@ import org.branchgraph.core.shard.state.Stages;
  * entry costs far more than a command, so entries grow with the load.
  */
 public final class Proposer {
-  /**
-   * Until it quiesces, an idle leader logs this often, which moves the closed stamp and the ceiling
-   * on.
-   */
+  /** An idle leader logs this often while nothing else moves its closed stamp and its ceiling. */
   private static final long IDLE_ENTRY_MILLIS = 1000;
+
+  /** While all voters keep up, a heartbeat has closed a later stamp than this far back. */
+  private static final long CLOSING_LAG_MAX = 400 * Stamps.MILLISECOND;
 
   private static final long BUSY_MILLIS = 100;
   private static final int IDLE_ENTRIES_TO_QUIESCE = 3;
 
   /** A replica that restarts knows only the closed stamp of the last entry. */
   private static final long QUIESCED_MILLIS_MAX = 60_000;
-
-  /** A successor waits this out. A read beyond the ceiling waits for an entry instead. */
-  private static final long CEILING_LEAD_MILLIS_MAX = 200;
-
-  /** About what a takeover takes anyway. */
-  private static final long CEILING_LEAD_MILLIS_MIN = 45;
-
-  /** The ceiling reaches so many usual gaps between entries ahead. */
-  private static final int GAPS_PER_CEILING = 4;
-
-  /** A ceiling further ahead shows that a clock is wrong, and waiting for it would not end. */
-  private static final long START_WAIT_MAX = 3 * Stamps.SECOND;
 
   private static final long FUTURE_MAX = 30 * Stamps.SECOND;
 
@@ -85,6 +74,7 @@ public final class Proposer {
   private final Stages stages;
   private final int issuer;
   private final long term;
+  private final Ceilings ceilings = new Ceilings();
   private final Queue<Proposal> inFlight = new ArrayDeque<>();
 
   private Entry.Builder open = Entry.newBuilder();
@@ -106,7 +96,17 @@ public final class Proposer {
   private long promisingUntilNanos;
   private boolean keepingAlive;
 
-  /** The last so many entries served only to move the stamps on. */
+  /** Whether the last heartbeat asked the followers for promises. */
+  private boolean asksForPromises;
+
+  /**
+   * What all voters have promised by heartbeats, and whether that has risen since the last entry.
+   */
+  private long promisedCeiling;
+
+  private boolean promisedSinceEntry;
+
+  /** The idle entries in a row, with those that heartbeats have made needless. */
   private int idleEntries;
 
   private boolean spreads;
@@ -122,9 +122,6 @@ public final class Proposer {
   private long clock;
 
   private long ceiling;
-
-  /** It starts low, since a shard that has just been taken over may well be busy. */
-  private long usualGapNanos;
 
   /** How many handovers and splits are under way. */
   private int yields;
@@ -159,22 +156,6 @@ public final class Proposer {
     lastEntryNanos = lane.nanos() - IDLE_ENTRY_MILLIS * 1_000_000;
     keepAlive();
     lane.onMultipleOf(QUIESCED_MILLIS_MAX, this::interruptQuiescence);
-  }
-
-  /**
-   * For a member that has just been elected: at or above all that earlier leaders have promised.
-   */
-  public static long inheritedCeiling(Progress start, ReplicatedLog log) {
-    return Math.max(start.getCeiling(), start.getMayRest() ? log.votersCeiling() : 0);
-  }
-
-  /**
-   * Whether a term that began now would stamp ahead of the clock, and so above what other shards
-   * commit later.
-   */
-  public static boolean wouldStartAhead(Clock wall, long inherited) {
-    long lead = inherited - wall.now();
-    return lead > Stamps.MILLISECOND && lead <= START_WAIT_MAX;
   }
 
   /** Runs work that starts another leader, under entries without a ceiling for it to wait for. */
@@ -294,7 +275,7 @@ public final class Proposer {
    * anything is waiting to be logged or applied.
    */
   boolean closeOutsideLog(long stamp) {
-    if (!isIdle() || quiesced || ceilingWithdrawn || era != wall.era() || stages.inUse()) {
+    if (!mayCloseOutsideLog()) {
       return false;
     }
     advance(stamp);
@@ -302,6 +283,10 @@ public final class Proposer {
     idleEntries = 0;
     log.announceClosed(stamp);
     return true;
+  }
+
+  private boolean mayCloseOutsideLog() {
+    return isIdle() && !quiesced && !ceilingWithdrawn && era == wall.era() && !stages.inUse();
   }
 
   long forkPoint() {
@@ -324,6 +309,45 @@ public final class Proposer {
   public boolean promise(long stamp) {
     advance(stamp);
     forkPoint = Math.max(forkPoint, stamp);
+    return successorHeedsVoters();
+  }
+
+  /** As an entry's ceiling, from the voters' promises. */
+  public long ceilingOutsideLog() {
+    if (asksForPromises && !quiesced) {
+      gatherPromises();
+    }
+    return Math.max(promisedCeiling, log.quiescedCeiling());
+  }
+
+  /**
+   * A shard with few entries moves its stamps on by heartbeats. A busy one does not, since a
+   * successor would have to wait longer for the voters' promises than for its entries' ceiling.
+   */
+  public void beforeHeartbeat() {
+    asksForPromises =
+        wall.isAgreed() && (millisSinceEntry() >= BUSY_MILLIS || ceilings.areLongest());
+    if (!asksForPromises) {
+      return;
+    }
+    promisingUntilNanos = lane.nanos() + PROMISING_NANOS;
+    if (!gatherPromises() && promisedSinceEntry) {
+      // A change of voters waits for it.
+      nextEntry();
+    }
+    long closed = mayCloseOutsideLog() ? Math.min(wall.now(), promisedCeiling) : 0;
+    witness(closed);
+    log.askForPromises(closed);
+  }
+
+  private boolean gatherPromises() {
+    long promised = successorHeedsVoters() ? log.promisedByAll() : 0;
+    promisedSinceEntry |= promised != 0;
+    promisedCeiling = Math.max(promisedCeiling, promised);
+    return promised != 0;
+  }
+
+  private boolean successorHeedsVoters() {
     return heedsVoters
         && !ended
         && yields == 0
@@ -394,6 +418,10 @@ public final class Proposer {
       spreads = true;
       // By then the followers have the entry.
       lane.schedule(RIDE_MILLIS, this::tryToQuiesce);
+    } else if (mayCloseOutsideLog()
+        && log.closedOutsideLog() > wall.now() - CLOSING_LAG_MAX
+        && millisSinceEntry() < QUIESCED_MILLIS_MAX) {
+      return;
     }
     entryWanted = true;
     flush();
@@ -404,12 +432,7 @@ public final class Proposer {
   }
 
   private void tryToQuiesce() {
-    if (!quiesced
-        && !ceilingWithdrawn
-        && lastMayQuiesce
-        && isIdle()
-        && era == wall.era()
-        && !stages.inUse()) {
+    if (lastMayQuiesce && mayCloseOutsideLog()) {
       quiesced = log.quiesce(this::quiescenceEnded);
     }
   }
@@ -499,14 +522,6 @@ public final class Proposer {
     return !ended && entryWanted && inFlight.size() < ReplicatedLog.PROPOSALS_IN_FLIGHT_MAX;
   }
 
-  private long nextCeilingLead() {
-    long gapNanos = Math.min(millisSinceEntry(), CEILING_LEAD_MILLIS_MAX / 2) * 1_000_000;
-    usualGapNanos += (gapNanos - usualGapNanos) / 8;
-    long millis = GAPS_PER_CEILING * usualGapNanos / 1_000_000;
-    return Math.clamp(millis, CEILING_LEAD_MILLIS_MIN, CEILING_LEAD_MILLIS_MAX)
-        * Stamps.MILLISECOND;
-  }
-
   private void flush() {
     if (!mayFlush()) {
       return;
@@ -525,8 +540,11 @@ public final class Proposer {
     // A stamp of its own, so that no two entries share a key in the journal.
     long closed = issue(0);
     long now = wall.now();
-    long lead = nextCeilingLead() + (open.getMayRest() ? QUIESCING_MILLIS * Stamps.MILLISECOND : 0);
-    ceiling = Math.max(ceiling, Math.max(now, closed) + lead);
+    long lead =
+        ceilings.nextLead(millisSinceEntry())
+            + (open.getMayRest() ? QUIESCING_MILLIS * Stamps.MILLISECOND : 0);
+    ceiling = Longs.max(ceiling, promisedCeiling, Math.max(now, closed) + lead);
+    promisedSinceEntry = false;
     ceilingWithdrawn |= yields > 0;
     lastMayQuiesce = open.getMayRest();
     open.setMayRest(lastMayQuiesce || (yields == 0 && lane.nanos() - promisingUntilNanos < 0));

@@ -398,8 +398,9 @@ public final class ReplicaReads {
 
   /** For the leader: no later one will stamp at or below this. */
   private long coveredUntil() {
-    return replica.requireLeader().proposer.ceilingHolds()
-        ? Longs.max(state.closed(), state.progress().getCeiling(), replica.log().quiescedCeiling())
+    Proposer proposer = replica.requireLeader().proposer;
+    return proposer.ceilingHolds()
+        ? Longs.max(state.closed(), state.progress().getCeiling(), proposer.ceilingOutsideLog())
         : state.closed();
   }
 

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.branchgraph.api.CommitId;
@@ -145,6 +146,17 @@ public final class ShardState {
   /** Nothing more commits up to this stamp, except what is prepared already. */
   public long closed() {
     return Math.max(progress.getClosed(), closedOutsideLog.getAsLong());
+  }
+
+  /** Covers the content of all layers that were erased since the last call. */
+  public Optional<KeyRange> takeErasedContent() {
+    if (erased.isEmpty()) {
+      return Optional.empty();
+    }
+    Range<Long> all = erased.span();
+    erased.clear();
+    return Optional.of(
+        KeyRange.ofPositions(Column.CONTENT, all.lowerEndpoint(), all.upperEndpoint()));
   }
 
   /** The last attempt of the commit that is refused, or 0. */
