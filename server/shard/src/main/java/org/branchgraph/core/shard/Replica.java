@@ -39,6 +39,7 @@ import org.branchgraph.core.shard.leader.Proposer;
 import org.branchgraph.core.shard.leader.ShardLeader;
 import org.branchgraph.core.shard.load.Deposits;
 import org.branchgraph.core.shard.load.ReplicaLoads;
+import org.branchgraph.core.shard.leader.WaitingDecisions;
 import org.branchgraph.core.shard.read.EraCheck;
 import org.branchgraph.core.shard.read.ReplicaReads;
 import org.branchgraph.core.shard.read.ReplicaRecords;
@@ -76,6 +77,7 @@ public final class Replica implements StateMachine {
   private final LongConsumer tokenCheck;
   private final Notices notices;
   private final ReplicaLoads loads;
+  private final WaitingDecisions decisions;
   private final EraCheck eraCheck;
   private final TypeIndex types;
   private final Watches watches;
@@ -121,7 +123,9 @@ public final class Replica implements StateMachine {
       EraCheck eraCheck,
       LongConsumer tokenCheck,
       Notices notices,
-      Deposits deposits) {
+      Deposits deposits,
+      WaitingDecisions decisions) {
+    this.decisions = decisions;
     this.id = id;
     this.lane = lane;
     this.pacer = pacer;
@@ -471,7 +475,7 @@ public final class Replica implements StateMachine {
     }
     electedFor = 0;
     locks.forgetDecisions();
-    Proposer proposer = new Proposer(lane, clock, log(), state, eraCheck, term, ceiling);
+    Proposer proposer = new Proposer(lane, clock, log(), state, eraCheck, decisions, term, ceiling);
     leader =
         new ShardLeader(
             this, lane, records, locks, watches, headroom, tokenCheck, notices, proposer);

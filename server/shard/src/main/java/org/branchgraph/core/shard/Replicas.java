@@ -28,6 +28,7 @@ import org.branchgraph.core.shard.leader.PrepareRecovery;
 import org.branchgraph.core.shard.leader.ShardLeader;
 import org.branchgraph.core.shard.load.Deposits;
 import org.branchgraph.core.shard.load.LoadService;
+import org.branchgraph.core.shard.leader.WaitingDecisions;
 import org.branchgraph.core.shard.read.EraCheck;
 import org.branchgraph.core.shard.read.PointReads;
 import org.branchgraph.core.shard.read.TypeLists;
@@ -66,6 +67,7 @@ public final class Replicas {
   private final PrepareRecovery recovery;
   private final IdChecks idChecks;
   private final Notices notices;
+  private final WaitingDecisions decisions = new WaitingDecisions();
   private final BooleanSupplier folderMayBeOld;
   private LongConsumer tokenCheck = token -> {};
 
@@ -240,7 +242,8 @@ public final class Replicas {
             new EraCheck(router::map, clock, folderMayBeOld.getAsBoolean()),
             token -> tokenCheck.accept(token),
             notices,
-            deposits);
+            deposits,
+            decisions);
     replica.start(
         opener,
         () -> {

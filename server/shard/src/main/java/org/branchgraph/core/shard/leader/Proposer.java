@@ -45,11 +45,13 @@ public final class Proposer {
 
   private static final long FUTURE_MAX = 30 * Stamps.SECOND;
 
-  /** The longest that a decision waits for an entry to ride with. The log wakes then anyway. */
-  private static final long RIDE_MILLIS = 250;
+  /** The longest that a decision waits for an entry to ride with. */
+  private static final long RIDE_MILLIS = 200;
+
+  private static final long SPREAD_MILLIS = 250;
 
   /** From a last entry until the group rests. A read above the ceiling meanwhile would wake it. */
-  private static final long QUIESCING_MILLIS = RIDE_MILLIS + 250;
+  private static final long QUIESCING_MILLIS = SPREAD_MILLIS + 250;
 
   /** Longer than the gaps in a stream of forks. */
   private static final long PROMISING_NANOS = 4_000_000_000L;
@@ -66,7 +68,25 @@ public final class Proposer {
     }
   }
 
+  private final class RideTimeout implements Lane.Timeout {
+    private final Entry.Builder entry = open;
+
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public boolean isNeeded() {
+      return entry == open;
+    }
+
+    @Override
+    public void run() {
+      if (isNeeded()) {
+        logDecisions();
+      }
+    }
+  }
+
   private final Lane lane;
+  private final WaitingDecisions waitingDecisions;
   private final Consumer<Entry.Builder> describeEndOfEra;
   private final Clock wall;
   private final ReplicatedLog log;
@@ -110,7 +130,6 @@ public final class Proposer {
   private int idleEntries;
 
   private boolean spreads;
-  private boolean rideDue;
 
   /** How many requests are waiting for a lock to be released. */
   private int lockWaiters;
@@ -138,8 +157,10 @@ public final class Proposer {
       ReplicatedLog log,
       ShardState state,
       EraCheck eraCheck,
+      WaitingDecisions waitingDecisions,
       long term,
       long inherited) {
+    this.waitingDecisions = waitingDecisions;
     describeEndOfEra = entry -> eraCheck.describeEnd(state.progress(), entry);
     Progress start = state.progress();
     stages = state.stages;
@@ -249,17 +270,18 @@ public final class Proposer {
     }
     open.addCommands(decision);
     openBytes += decision.getSerializedSize();
-    if (!rideDue) {
-      rideDue = true;
-      lane.onMultipleOf(
-          RIDE_MILLIS,
-          () -> {
-            rideDue = false;
-            entryWanted |= open.getCommandsCount() > 0;
-            flush();
-          });
+    if (asksForPromises) {
+      waitingDecisions.add(this);
+    }
+    if (open.getCommandsCount() == 1) {
+      lane.schedule(RIDE_MILLIS, new RideTimeout());
     }
     return openApplied;
+  }
+
+  void logDecisions() {
+    entryWanted |= open.getCommandsCount() > 0;
+    flush();
   }
 
   /** Promises to commit nothing more up to the stamp, and lets every replica know at once. */
@@ -417,7 +439,7 @@ public final class Proposer {
       open.setMayRest(true);
       spreads = true;
       // By then the followers have the entry.
-      lane.schedule(RIDE_MILLIS, this::tryToQuiesce);
+      lane.schedule(SPREAD_MILLIS, this::tryToQuiesce);
     } else if (mayCloseOutsideLog()
         && log.closedOutsideLog() > wall.now() - CLOSING_LAG_MAX
         && millisSinceEntry() < QUIESCED_MILLIS_MAX) {
@@ -565,5 +587,6 @@ public final class Proposer {
       spreads = false;
       log.spread();
     }
+    waitingDecisions.logBeside(this);
   }
 }

@@ -39,7 +39,7 @@ public final class Router {
   private static final long FIRST_TRY_MILLIS = 700;
   private static final int SLOW_FIRST_TRY = 3;
 
-  /** A healthy leader lets a decision wait up to 250 ms for an entry to ride with. */
+  /** A healthy leader lets a decision wait up to 200 ms for an entry to ride with. */
   private static final long DECISION_MILLIS = 300;
 
   private static final int BYTES_PER_MILLI = 4096;
