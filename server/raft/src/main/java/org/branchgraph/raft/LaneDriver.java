@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.raft.consensus.RaftLeader;
 import org.branchgraph.raft.format.Envelope;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ final class LaneDriver {
   static final int TICKS_PER_SECOND = 8;
   private static final long HEARTBEAT_MILLIS = 2 * TICK_MILLIS;
   private static final int HEARTBEATS_PER_SECOND = TICKS_PER_SECOND / 2;
+
+  /** A follower that no majority needs takes a packet, a sync and an answer for each. */
+  private static final long CATCH_UP_MILLIS = 2 * HEARTBEAT_MILLIS;
 
   /** More would have a process that was paused stand for election before it reads its sockets. */
   private static final int MISSED_TICKS_MAX = 5;
@@ -65,6 +69,8 @@ final class LaneDriver {
   private @Nullable LogSync syncing;
   private boolean storePollDue;
   private long heartbeats;
+  private long catchUpPeriod;
+  private boolean putsOffCatchUp;
 
   /** A bit for each of the last heartbeats. */
   private int lateHeartbeats;
@@ -239,6 +245,10 @@ final class LaneDriver {
         Math.floorMod(Math.floorDiv(lane.nanos(), 1_000_000), HEARTBEAT_MILLIS) > LATE_MILLIS;
     lateHeartbeats = lateHeartbeats << 1 | (late ? 1 : 0);
     lane.onMultipleOf(HEARTBEAT_MILLIS, heartbeat);
+    // On multiples, where idle entries are made too, however late some heartbeats have been.
+    long period = Math.floorDiv(lane.nanos(), CATCH_UP_MILLIS * 1_000_000);
+    putsOffCatchUp = period == catchUpPeriod;
+    catchUpPeriod = period;
     tick(true, ++heartbeats % HEARTBEATS_PER_SECOND == 0);
     cohorts.beat();
     scheduleTickBetween();
@@ -283,6 +293,9 @@ final class LaneDriver {
   private void tick(boolean withHeartbeat, boolean news) {
     for (GroupMember member : List.copyOf(ticking)) {
       member.tick(withHeartbeat, news);
+      if (withHeartbeat && putsOffCatchUp && member.raft().leading() instanceof RaftLeader leader) {
+        leader.putOffCatchUp();
+      }
     }
   }
 

@@ -320,7 +320,10 @@ public final class RaftLeader implements Role {
     outrunTicks = commit >= firstIndex && commit > own.match ? outrunTicks + 1 : 0;
     others.forEach(
         (member, progress) -> {
-          progress.tick(log.lastIndex());
+          progress.tick(
+              mayWait(member, progress) && progress.hasRoom()
+                  ? progress.next - 1
+                  : log.lastIndex());
           if (progress.stalledTicks > 0 && progress.stalledTicks % RETRY_TICKS == 0) {
             probe(member, progress);
           }
@@ -330,6 +333,11 @@ public final class RaftLeader implements Role {
       sendHeartbeats();
       asksForPromises = false;
     }
+  }
+
+  /** Call it after a tick: the entries that thrift holds back wait for another heartbeat. */
+  public void putOffCatchUp() {
+    catchUpDue = false;
   }
 
   public void sendHeartbeats() {

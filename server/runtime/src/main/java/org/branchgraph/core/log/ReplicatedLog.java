@@ -20,7 +20,7 @@ public interface ReplicatedLog {
 
   /**
    * Has every member apply the proposals so far as soon as it can. Otherwise all but the leader may
-   * trail by a quarter of a second, which spares them most of their wake-ups.
+   * trail by half a second, which spares them most of their wake-ups.
    */
   void spread();
 

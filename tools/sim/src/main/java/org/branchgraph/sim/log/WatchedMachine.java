@@ -38,6 +38,11 @@ record WatchedMachine(StateMachine machine, GroupHistory history) implements Sta
   }
 
   @Override
+  public void beforeHeartbeat() {
+    machine.beforeHeartbeat();
+  }
+
+  @Override
   public List<Member> founders() {
     return machine.founders();
   }

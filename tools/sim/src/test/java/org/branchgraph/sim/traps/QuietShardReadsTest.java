@@ -74,6 +74,8 @@ class QuietShardReadsTest {
           SimBranch main =
               stage.cluster.client(stage.node(0)).withStampsOnDemand(true).branch(stage.main);
           stage.world.network().setRoundTripMillis(60);
+          // While all voters promise a ceiling, most reads need no entry at all.
+          stage.node(2).crash();
           int early = 0;
           for (int level = 1; level <= 9; level++) {
             raise(stage, main, level);

@@ -35,7 +35,7 @@ public final class Proposer {
   private static final long IDLE_ENTRY_MILLIS = 1000;
 
   /** While all voters keep up, a heartbeat has closed a later stamp than this far back. */
-  private static final long CLOSING_LAG_MAX = 400 * Stamps.MILLISECOND;
+  private static final long CLOSING_LAG_MILLIS = 400;
 
   private static final long BUSY_MILLIS = 100;
   private static final int IDLE_ENTRIES_TO_QUIESCE = 3;
@@ -428,7 +428,7 @@ public final class Proposer {
     if (!keepingAlive) {
       return;
     }
-    if (millisSinceEntry() >= BUSY_MILLIS) {
+    if (millisSinceEntry() >= (asksForPromises ? CLOSING_LAG_MILLIS : BUSY_MILLIS)) {
       logIdleEntry();
     }
     lane.onMultipleOf(IDLE_ENTRY_MILLIS, this::keepAlive);
@@ -441,7 +441,7 @@ public final class Proposer {
       // By then the followers have the entry.
       lane.schedule(SPREAD_MILLIS, this::tryToQuiesce);
     } else if (mayCloseOutsideLog()
-        && log.closedOutsideLog() > wall.now() - CLOSING_LAG_MAX
+        && log.closedOutsideLog() > wall.now() - CLOSING_LAG_MILLIS * Stamps.MILLISECOND
         && millisSinceEntry() < QUIESCED_MILLIS_MAX) {
       return;
     }
