@@ -277,7 +277,8 @@ class WideCommitTest {
         world -> {
           WideStage stage = new WideStage(world, 256);
           stage.main.fork("first");
-          world.sleep(300);
+          // A fork that follows sooner joins a round, and needs neither kind of call.
+          world.sleep(2300);
           IntSummaryStatistics clocks = sizesOf(world, LEADER_STATUS);
           IntSummaryStatistics closings = sizesOf(world, ADMIN_COMMAND);
           stage.main.fork("second");
