@@ -730,3 +730,10 @@ A model that wrote none of these changes read them all.
 | `TrueValuesTest.numbersSortExactlyWithNanAboveThem` | Null comes first in descending order | As strict. Columns now sort as `ORDER BY` does |
 | `LargeClusterTest` | One of the 999 running nodes is slow | Stricter |
 | `PartsTest.aFileThatChangesWhileItsPartWaitsIsRefused` | The refused import now leaves only root, where it left an entity too, since parts [load by files](../design/loading-by-files.md). Stricter |
+
+## With promises by heartbeat
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `QuietShardReadsTest.aStrongReadWaitsForItsProofAndItsEntryTogether` | One follower is down | As strict. With all voters up, most such reads now need no entry |
+| `WideCommitTest.aForkCallsNodesAndNotShards` | The second fork comes after 2.3 s, and not 0.3 | As strict. In a stream it now makes none of the calls that the test counts |

@@ -23,6 +23,9 @@ final class HeartbeatPromises {
   private @Nullable Member asker;
   private long term;
 
+  /** A second request has come before this lane's heartbeat, which may be behind a backlog. */
+  private boolean overdue;
+
   HeartbeatPromises(GroupMember member, Closings closings, Ceiling own) {
     this.closings = closings;
     this.member = member;
@@ -42,6 +45,7 @@ final class HeartbeatPromises {
   void hear(Member sender, Message message) {
     LeaderHeartbeat heartbeat = message.getHeartbeat();
     if (heartbeat.hasClosed() && message.getTerm() >= member.raft().log().term()) {
+      overdue = asker != null;
       asker = sender;
       term = message.getTerm();
       closings.note(heartbeat.getCommit(), heartbeat.getClosed());
@@ -50,7 +54,7 @@ final class HeartbeatPromises {
 
   /** Whether a routine answer can be left to {@link #answer}. */
   boolean willAnswer(Member to, long inTerm) {
-    return Objects.equals(to, asker) && inTerm == term;
+    return !overdue && Objects.equals(to, asker) && inTerm == term;
   }
 
   /** A member that has voted since promises nothing, since its vote did not carry that. */

@@ -33,6 +33,7 @@ public interface StateMachine {
   default boolean canApply(ByteString entry) {
     return true;
   }
+
   /** Comes four times a second, unless the group has quiesced. */
   default void beforeHeartbeat() {}
 
