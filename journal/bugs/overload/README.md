@@ -61,3 +61,4 @@
 | [hot-shards-pass-from-machine-to-machine](hot-shards-pass-from-machine-to-machine.md) | Hot shards pass from one overloaded machine to the next; they still settle too slowly (open) |
 | [slow-culprit-escapes-its-verdict](slow-culprit-escapes-its-verdict.md) | A request that was slow to drop its memory escaped its verdict |
 | [controller-on-the-late-machine](controller-on-the-late-machine.md) | A late machine kept its leaders if the placement controller was on it |
+| [image-stays-broken-after-a-partition](image-stays-broken-after-a-partition.md) | An image stayed broken for a minute after a partition, and seven keepers scanned `main` |

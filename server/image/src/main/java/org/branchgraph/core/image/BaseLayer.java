@@ -107,6 +107,10 @@ final class BaseLayer {
         });
   }
 
+  String hostOf(String node) {
+    return catalog().get(CatalogTable.NODES, node) instanceof NodeRow row ? row.getHost() : "";
+  }
+
   /** See {@link ImagedLayers#requireKept}. */
   void requireKept(long... stamps) {
     ImagedLayers.requireKept(catalog.refresh(lane.deadline(CALL_MILLIS)), subject, stamps);

@@ -2,6 +2,7 @@ package org.branchgraph.core.image;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
+import java.util.List;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
@@ -47,6 +48,16 @@ record Holders(Rpc rpc) {
       }
     }
     return null;
+  }
+
+  /** Sends it to the keepers that rank above this node, and says whether any has answered. */
+  boolean reachEarlierKeeper(CatalogView catalog, ImageDemand demand) {
+    List<Promise<ImageLayout>> replies =
+        Placement.keepersOf(catalog, demand.getSubject()).stream()
+            .takeWhile(keeper -> !keeper.equals(rpc.self()))
+            .map(keeper -> send(keeper, ImageCalls.DEMAND, demand))
+            .toList();
+    return replies.stream().anyMatch(reply -> reply.settle() == null);
   }
 
   <Q extends MessageLite, R extends MessageLite> Promise<R> send(

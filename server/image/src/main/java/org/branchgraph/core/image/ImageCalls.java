@@ -33,7 +33,7 @@ public final class ImageCalls {
       new Method<>("image.roster-page", RosterPage.parser(), RosterMessage.parser());
   static final Method<ImageSubject, HeldParts> FIND =
       new Method<>("image.find", ImageSubject.parser(), HeldParts.parser());
-  static final Method<AdoptPart, Empty> ADOPT =
+  public static final Method<AdoptPart, Empty> ADOPT =
       new Method<>("image.adopt", AdoptPart.parser(), Empty.parser());
   static final Method<ListPart, Extract> LIST =
       new Method<>("image.list", ListPart.parser(), Extract.parser());
@@ -43,7 +43,7 @@ public final class ImageCalls {
       new Method<>("image.reserve", ReservePart.parser(), Empty.parser());
   static final Method<PutChunk, Empty> PUT =
       new Method<>("image.put", PutChunk.parser(), Empty.parser());
-  static final Method<MarkChanged, Empty> MARK =
+  public static final Method<MarkChanged, Empty> MARK =
       new Method<>("image.mark", MarkChanged.parser(), Empty.parser());
   static final Method<SealPart, Empty> SEAL =
       new Method<>("image.seal", SealPart.parser(), Empty.parser());

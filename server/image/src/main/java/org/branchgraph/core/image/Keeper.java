@@ -152,7 +152,7 @@ final class Keeper {
 
   private @Nullable Runnable anyWorkFor(ImageDemand demand) {
     if (demand.getOrphaned()) {
-      return nextSearch.passed() && isMostlyLost() ? this::takeOver : null;
+      return nextSearch.passed() && isMostlyLost() ? this::takeOverUnlessOutranked : null;
     } else if (demand.hasPrepare()) {
       return rested.passed() || problem.isEmpty() ? preparationFor(demand.getPrepare()) : null;
     }
@@ -205,12 +205,28 @@ final class Keeper {
         && standing.keptStamp().isPresent();
   }
 
-  /** Adopts what another keeper has left, or has tended while this one was cut off, if anything. */
+  /** When a partition ends, its holders' calls reach all keepers at once. */
+  private void takeOverUnlessOutranked() {
+    if (holders.reachEarlierKeeper(base.catalog(), offer())) {
+      nextSearch = lane.deadline(TEND_MILLIS);
+    } else {
+      takeOver();
+    }
+  }
+
+  private ImageDemand offer() {
+    return ImageDemand.newBuilder().setSubject(base.subject).setOrphaned(true).build();
+  }
+
+  /** Adopts the fullest image that holders have left, if any. After a cut that may be its own. */
   private boolean takeOver() {
-    Orphan orphan = Orphan.find(base, holders, image == null ? 0 : image.shape().getImage());
+    Orphan orphan = Orphan.find(base, holders);
     nextSearch = lane.deadline(TEND_MILLIS);
     if (orphan == null) {
       return false;
+    } else if (image instanceof KeptImage own && own.shape().getImage() == orphan.image()) {
+      own.takeBackReturned();
+      return !isMostlyLost();
     }
     KeptImage found = new KeptImage(base, holders, orphan.stamp(), orphan.cut(), memory);
     found.takeOver(orphan);
@@ -460,8 +476,10 @@ final class Keeper {
     }
     standing.place();
     standing.fill(effort);
-    requireWhole(standing);
-    LOG.info("Replaced the lost parts of {}", standing);
+    if (standing.equals(image)) {
+      requireWhole(standing);
+      LOG.info("Replaced the lost parts of {}", standing);
+    }
   }
 
   private void requireWhole(KeptImage filled) {
@@ -513,16 +531,14 @@ final class Keeper {
     return new ForkPoints(base.catalog()).hasManyWithin(base.subject.getLayer(), built.widest());
   }
 
-  /** Keeps the image until a keeper that ranks higher has a whole one. */
+  /** Keeps the image until a keeper that ranks higher has a whole one. That ends any repair. */
   private void handOver(KeptImage built) {
-    ImageDemand offer = ImageDemand.newBuilder().setSubject(base.subject).setOrphaned(true).build();
     if (!Placement.isUpgraded(base.catalog())) {
       discard();
-    } else if (holders.askKeepers(base.catalog(), offer) instanceof ImageLayout other
+    } else if (holders.askKeepers(base.catalog(), offer()) instanceof ImageLayout other
         && other.getImage() != built.shape().getImage()
         && Directory.isWhole(other)
-        && built.equals(image)
-        && !working) {
+        && built.equals(image)) {
       built.abandon();
       image = null;
     }

@@ -1,5 +1,6 @@
 package org.branchgraph.core.image;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
@@ -68,6 +69,9 @@ final class KeptImage {
     /** A holder that serves until this one is filled, or empty. */
     String former = "";
 
+    /** A holder that had all of it when it fell silent, and may come back; or empty. */
+    String absent = "";
+
     KeptPart(int number) {
       name = ImageCalls.partOf(shape, number);
     }
@@ -85,9 +89,40 @@ final class KeptImage {
     <Q extends MessageLite> boolean tell(Method<Q, Empty> method, Q request) {
       String asked = holder;
       if (!asked.isEmpty() && !holders.tell(asked, method, request) && holder.equals(asked)) {
+        absent = sealed ? asked : absent;
         lose();
       }
       return !holder.isEmpty();
+    }
+
+    /** That spares a scan, which on a busy cluster takes a minute. */
+    void takeBackIfReturned() {
+      String node = absent;
+      if (sealed || node.isEmpty()) {
+        return;
+      }
+      Failure failure = holders.send(node, ImageCalls.RENEW, name).settle();
+      absent = failure == null || failure.isTransient() ? absent : "";
+      // A roster that is still being gathered needs the scan, or it would deny these entities.
+      boolean serves = failure == null && !roster.isGathering();
+      int window = 0;
+      while (serves && window < marks.size()) {
+        serves = marksOf(++window).allMatch(some -> holders.tell(node, ImageCalls.MARK, some));
+      }
+      serves = serves && holders.tell(node, ImageCalls.PROBE, name);
+      if (serves && window == marks.size() && !sealed && !released) {
+        LOG.info("Node {} holds part {} of {} again", node, name.getPart(), KeptImage.this);
+        release();
+        holder = node;
+        sealed = true;
+      }
+    }
+
+    private void releaseAbsent() {
+      if (!absent.isEmpty() && !absent.equals(holder)) {
+        holders.send(absent, ImageCalls.RELEASE, name);
+      }
+      absent = "";
     }
 
     void lose() {
@@ -99,7 +134,7 @@ final class KeptImage {
 
     /** Does not wait. A holder that misses this lets its lease run out. */
     void release() {
-      if (!holder.isEmpty()) {
+      if (!holder.isEmpty() && !holder.equals(absent)) {
         holders.send(holder, ImageCalls.RELEASE, name);
       }
       forget();
@@ -120,14 +155,18 @@ final class KeptImage {
       former = "";
     }
 
-    /** A part without changes is told too, since it serves no window that it has not heard of. */
     void sendMarks(int window) {
-      IntArrayList hashes = marks.get(window - 1);
-      for (int from = 0; from == 0 || from < hashes.size(); from += MARKS_PER_CALL) {
-        MarkChanged.Builder request = MarkChanged.newBuilder().setName(name).setWindow(window);
-        request.addAllHashes(hashes.subList(from, Math.min(hashes.size(), from + MARKS_PER_CALL)));
-        tell(ImageCalls.MARK, request.build());
-      }
+      marksOf(window).forEach(some -> tell(ImageCalls.MARK, some));
+    }
+
+    /** A part without changes is told too, since it serves no window that it has not heard of. */
+    private Stream<MarkChanged> marksOf(int window) {
+      MarkChanged none = MarkChanged.newBuilder().setName(name).setWindow(window).build();
+      List<Integer> hashes = marks.get(window - 1);
+      return hashes.isEmpty()
+          ? Stream.of(none)
+          : Lists.partition(hashes, MARKS_PER_CALL).stream()
+              .map(some -> none.toBuilder().addAllHashes(some).build());
     }
 
     void seal(long from, long to) {
@@ -155,17 +194,24 @@ final class KeptImage {
             base.catalog().get(CatalogTable.NODES, holder) instanceof NodeRow node
                 && node.getSlow();
         if (sealed) {
+          releaseAbsent();
           tell(ImageCalls.RENEW, name);
         } else if (isFilling()) {
           // All nodes may be calling it. If it is lost, they say so.
           holders.send(holder, ImageCalls.RENEW, name);
         }
+        takeBackIfReturned();
       }
+      releaseAbsent();
     }
   }
 
   /** Hashes within one shard, and the parts that are to get them. */
-  private record Piece(HashRange hashes, List<KeptPart> receivers) {}
+  private record Piece(HashRange hashes, List<KeptPart> receivers) {
+    boolean fills(KeptPart part) {
+      return part.isFilling() && receivers.contains(part);
+    }
+  }
 
   private final Lane lane;
   private final BaseLayer base;
@@ -263,8 +309,10 @@ final class KeptImage {
   boolean place() {
     Iterator<String> nodes = candidates().iterator();
     for (KeptPart part : parts) {
-      if (part.holder.isEmpty()) {
-        part.holder = reserve(part, nodes);
+      if (part.holder.isEmpty() && !released) {
+        String node = reserve(part, nodes);
+        // Its former holder may have come back meanwhile. The other's lease then runs out.
+        part.holder = part.sealed || released ? part.holder : node;
       }
     }
     return parts.stream().noneMatch(part -> part.holder.isEmpty());
@@ -293,12 +341,12 @@ final class KeptImage {
     List<String> taken =
         parts.stream().flatMap(part -> Stream.of(part.holder, part.former)).toList();
     return Placement.holdersFor(base.catalog(), base.subject, taken).stream()
-        .sorted(Comparator.comparing(node -> shunnedHosts.contains(hostOf(node))))
+        .sorted(Comparator.comparing(this::isShunned))
         .toList();
   }
 
-  private String hostOf(String node) {
-    return base.catalog().get(CatalogTable.NODES, node) instanceof NodeRow row ? row.getHost() : "";
+  private boolean isShunned(String node) {
+    return shunnedHosts.contains(base.hostOf(node));
   }
 
   void noteTimes(ImageDemand report) {
@@ -332,15 +380,10 @@ final class KeptImage {
     suspects = Set.of();
     moving.stream()
         .filter(part -> !part.isSlow)
-        .forEach(part -> shunnedHosts.add(hostOf(part.holder)));
+        .forEach(part -> shunnedHosts.add(base.hostOf(part.holder)));
     try {
       for (KeptPart part : moving) {
-        String next =
-            reserve(
-                part,
-                candidates().stream()
-                    .filter(node -> !shunnedHosts.contains(hostOf(node)))
-                    .iterator());
+        String next = reserve(part, candidates().stream().filter(it -> !isShunned(it)).iterator());
         if (!next.isEmpty()) {
           LOG.info("Node {} answers late, so its part of {} moves to {}", part.holder, this, next);
           part.former = part.holder;
@@ -413,6 +456,10 @@ final class KeptImage {
         });
   }
 
+  void takeBackReturned() {
+    forEach(part -> !part.sealed, KeptPart::takeBackIfReturned);
+  }
+
   /** For the parts that were taken over. One that fails is lost, and its next fill is gathered. */
   void gatherRoster() {
     forEach(part -> part.sealed && roster.isGathering(), KeptPart::list);
@@ -446,18 +493,21 @@ final class KeptImage {
         ExtractRequest.Builder request =
             ExtractRequest.newBuilder()
                 .setLayout(
-                    layoutOf(part -> piece.receivers().contains(part) ? part.holder : "")
+                    layoutOf(part -> piece.fills(part) ? part.holder : "")
                         .clearWindows())
                 .setPaced(paced)
                 .setWithRoster(roster.isGathering());
         Extract extract = base.extract(request, rest);
         roster.gather(extract);
-        extract.getFailedPartsList().forEach(part -> parts.get(part).lose());
+        extract.getFailedPartsList().stream()
+            .map(parts::get)
+            .filter(KeptPart::isFilling)
+            .forEach(KeptPart::lose);
         rest = new HashRange(extract.getNext(), rest.to());
       }
     } catch (Failure failure) {
       LOG.warn("A shard could not be read for {}: {}", this, failure.getMessage());
-      piece.receivers().forEach(KeptPart::release);
+      piece.receivers().stream().filter(KeptPart::isFilling).forEach(KeptPart::release);
     }
   }
 

@@ -16,12 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param holders by part
  */
 record Orphan(long image, long stamp, Sample.Cut cut, Map<Integer, String> holders) {
-  /**
-   * Asks all nodes for the newest image of a kept stamp of which most parts are left.
-   *
-   * @param own an image that does not count
-   */
-  static @Nullable Orphan find(BaseLayer base, Holders calls, long own) {
+  /** Asks all nodes for the newest image of a kept stamp of which most parts are left. */
+  static @Nullable Orphan find(BaseLayer base, Holders calls) {
     if (!Placement.isUpgraded(base.catalog())) {
       return null;
     }
@@ -45,7 +41,7 @@ record Orphan(long image, long stamp, Sample.Cut cut, Map<Integer, String> holde
     }
     LongPredicate isKept = ImagedLayers.keptStamps(base.catalog(), base.subject);
     return found.values().stream()
-        .filter(each -> each.image != own && each.shareLeft() >= 0.5 && isKept.test(each.stamp))
+        .filter(each -> each.shareLeft() >= 0.5 && isKept.test(each.stamp))
         .max(Comparator.comparingLong(Orphan::stamp).thenComparingDouble(Orphan::shareLeft))
         .orElse(null);
   }

@@ -5,10 +5,13 @@ import static org.branchgraph.sim.image.EntityImageTest.awaitImage;
 import static org.branchgraph.sim.image.EntityImageTest.awaitRoster;
 import static org.branchgraph.sim.image.EntityImageTest.requireAllAsStored;
 import static org.branchgraph.sim.image.EntityImageTest.servedShare;
+import static org.branchgraph.sim.world.SimNetwork.Tap.DROP;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -223,6 +226,79 @@ class PreparedImageTest {
         });
   }
 
+  /** On a busy cluster, the scans of a repair take a minute. Here they never end. */
+  @Test
+  void anImageIsWholeSoonAfterAPartitionWithoutAScanOrFurtherKeepers() {
+    Seeds.run(
+        4,
+        world -> {
+          River river = River.withRoomForEntities(world, HOUR);
+          List<String> keepers = calleesOf(river, ImageCalls.DEMAND);
+          SimBranch fork = forkMany(river, "night").getFirst();
+          world.sleep(10_000);
+          SimNode keeper = river.nodeAt(keepers.getFirst());
+          SimNode cut = world.chance(0.5) ? keeper : world.pick(holders(river));
+          world.network().tap((_, _, frame) -> Frames.calls(frame, ImageCalls.EXTRACT) ? DROP : 0);
+          Set<String> adopters = new HashSet<>();
+          world
+              .network()
+              .tap(
+                  (from, _, frame) -> {
+                    if (Frames.calls(frame, ImageCalls.ADOPT) && !from.equals(keeper.address())) {
+                      adopters.add(from);
+                    }
+                    return 0;
+                  });
+
+          cutOff(river, cut);
+          world.sleep(world.random().nextLong(15_000, 30_000));
+          world.network().heal();
+          world.sleep(10_000);
+
+          servedShare(river, fork);
+          assertThat(servedShare(river, fork)).isGreaterThan(0.95);
+          assertThat(adopters).hasSizeLessThanOrEqualTo(cut == keeper ? 1 : 0);
+          requireAllAsStored(river, fork.weak());
+        });
+  }
+
+  @Test
+  void aHolderThatComesBackIsFirstToldOfTheChangesThatItHasMissed() {
+    Seeds.run(
+        2,
+        world -> {
+          River river = River.withRoomForEntities(world, HOUR);
+          SimBranch fork = forkMany(river, "night").getFirst();
+          world.sleep(10_000);
+          IntStream.range(0, 3).forEach(_ -> river.main.write(river::changeEntities));
+          SimBranch later = river.main.fork("later");
+          List<String> deaf = new ArrayList<>();
+          world.network().tap((_, _, frame) -> Frames.calls(frame, ImageCalls.EXTRACT) ? DROP : 0);
+          Runnable hear =
+              world
+                  .network()
+                  .tap(
+                      (_, to, frame) -> {
+                        boolean marks = Frames.calls(frame, ImageCalls.MARK);
+                        if (marks && deaf.isEmpty()) {
+                          deaf.add(to);
+                        }
+                        return marks && deaf.contains(to) ? DROP : 0;
+                      });
+          for (int tries = 0; deaf.isEmpty(); tries++) {
+            assertThat(tries).as("passes before the image is widened").isLessThan(30);
+            servedShare(river, later);
+            world.sleep(1000);
+          }
+          world.sleep(12_000);
+          requireAllAsStored(river, later.weak());
+          hear.run();
+          world.sleep(8000);
+
+          requireServedAndRight(river, List.of(later, fork));
+        });
+  }
+
   private static void requireServedAndRight(River river, List<SimBranch> forks) {
     for (SimBranch fork : forks) {
       requireAllAsStored(river, fork.weak());
@@ -237,6 +313,11 @@ class PreparedImageTest {
       node.crash();
       return node::start;
     }
+    cutOff(river, node);
+    return river.world.network()::heal;
+  }
+
+  private static void cutOff(River river, SimNode node) {
     river
         .world
         .network()
@@ -246,7 +327,6 @@ class PreparedImageTest {
                 .filter(other -> other != node)
                 .map(SimNode::address)
                 .toList());
-    return river.world.network()::heal;
   }
 
   private static List<SimBranch> forkMany(River river, String prefix) {
