@@ -492,9 +492,7 @@ final class KeptImage {
       while (!rest.isEmpty() && piece.receivers().stream().anyMatch(KeptPart::isFilling)) {
         ExtractRequest.Builder request =
             ExtractRequest.newBuilder()
-                .setLayout(
-                    layoutOf(part -> piece.fills(part) ? part.holder : "")
-                        .clearWindows())
+                .setLayout(layoutOf(part -> piece.fills(part) ? part.holder : "").clearWindows())
                 .setPaced(paced)
                 .setWithRoster(roster.isGathering());
         Extract extract = base.extract(request, rest);
