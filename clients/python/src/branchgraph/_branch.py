@@ -383,22 +383,25 @@ class Branch:
         *,
         at: When | None = None,
         other_at: When | None = None,
+        from_base: bool = False,
         types: Iterable[str] | None = None,
         props: Iterable[str] | None = None,
     ) -> Iterator[EntityChange | LinkChange]:
         """What differs, with this branch as `before` and the other as `after`.
 
+        With `from_base`, only the other's changes since their merge base, which is then `before`.
         `types` limits it to entities of those types, their links, and links of those types.
         `props` limits it to those props, of entities that both sides have.
         """
         only = _compare.selection(types, props)
         after = self._other(other)._snapshot(other_at)
-        return self._keeping_open(_compare.diff(self._nodes, self._snapshot(at), after, only))
+        return self._keeping_open(_compare.diff(self._nodes, self._snapshot(at), after, only, from_base))
 
     def merge_into(
         self,
         target: "Branch | str",
         *,
+        at: When | None = None,
         prefer: Prefer = None,
         dry_run: bool = False,
         from_fork_point: bool = False,
@@ -410,11 +413,13 @@ class Branch:
         """Merges this branch's changes into another, in one commit.
 
         Raises MergeConflict, and changes nothing, if there are conflicts and no side is preferred.
+        `at` merges the branch as it was then, and a later merge brings the rest.
         `from_fork_point` is for a merge that was refused because its base is no longer stored.
         `allow_unrelated` takes an empty base if the two have no common history.
         `types` and `props` limit it as they do a diff; a later merge still brings the rest.
         """
         request = MergeRequest(
+            source=None if at is None else f"{self._ref}@{self.stamp_of(at)}",
             dry_run=bool(dry_run),
             from_fork_point=bool(from_fork_point),
             allow_unrelated=bool(allow_unrelated),
@@ -534,7 +539,8 @@ class Branch:
     def _merge(
         self, into: "Branch", request: MergeRequest, prefer: Prefer, message: str | None
     ) -> tuple[MergeResult, str]:
-        request.source, request.target, request.message = self._ref, into._ref, _message(message)
+        request.source = request.source or self._ref
+        request.target, request.message = into._ref, _message(message)
         result, rebased = _compare.merge(self._nodes, request, prefer)
         into._route.committed(result.stamp or 0)
         return result, rebased

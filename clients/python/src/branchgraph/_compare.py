@@ -143,8 +143,13 @@ def diff(
     before: compare_pb2.Snapshot,
     after: compare_pb2.Snapshot,
     only: compare_pb2.Selection,
+    from_base: bool = False,
 ) -> Iterator[EntityChange | LinkChange]:
     request = compare_pb2.PageRequest(to=after, only=only)
+    if from_base:
+        sides = merge_pb2.FindBasesRequest(source=after, target=before)
+        before, *others = nodes.call("Merges/FindBases", sides, merge_pb2.MergeBases).bases
+        request.also_from.extend(others)
     getattr(request, "from").CopyFrom(before)
     for page in pages(nodes, "Compare/Diff", request, compare_pb2.DiffPage):
         yield from changes_in(page)

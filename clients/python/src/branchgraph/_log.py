@@ -33,6 +33,12 @@ class Commit:
     """None for the cluster's own jobs."""
     message: str
     _read_changes: Callable[[], Changes] = field(repr=False, compare=False)
+    merged_from: str | None = None
+    """For a merge or a pick: the snapshot that it took, as "name@stamp"."""
+    merged_authors: list[str] = field(default_factory=list, hash=False)
+    """The users whose commits it brought."""
+    merged_authors_partial: bool = False
+    """Some of those commits were in no log any more, so their authors may be missing."""
 
     @cached_property
     def changes(self) -> list[EntityChange | LinkChange]:
@@ -102,7 +108,7 @@ class Log(NamedTuple):
 
 def _commit(info: pb.CommitInfo, read_changes: Callable[[pb.CommitInfo], Changes]) -> Commit:
     time = _EPOCH + timedelta(microseconds=info.unix_micros)
-    return Commit(info.stamp, time, info.author or None, info.message, partial(read_changes, info))
+    return Commit(info.stamp, time, info.author or None, info.message, partial(read_changes, info), info.merged_from or None, list(info.merged_authors), info.merged_authors_partial)
 
 
 def changes_of(nodes: Nodes, branch: str, commit: pb.CommitInfo) -> Changes:

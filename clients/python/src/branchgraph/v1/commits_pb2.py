@@ -14,7 +14,7 @@ _sym_db = _symbol_database.Default()
 from branchgraph.v1 import compare_pb2 as branchgraph_dot_v1_dot_compare__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1c\x62ranchgraph/v1/commits.proto\x12\x0e\x62ranchgraph.v1\x1a\x1c\x62ranchgraph/v1/compare.proto\"u\n\nLogRequest\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\r\n\x05since\x18\x02 \x01(\x03\x12\r\n\x05until\x18\x03 \x01(\x03\x12\x0e\n\x06\x61uthor\x18\x04 \x01(\t\x12\n\n\x02id\x18\x05 \x01(\t\x12\r\n\x05limit\x18\x06 \x01(\r\x12\x0e\n\x06\x66ollow\x18\x07 \x01(\x08\"w\n\x07LogPage\x12+\n\x07\x63ommits\x18\x01 \x03(\x0b\x32\x1a.branchgraph.v1.CommitInfo\x12(\n\x04rest\x18\x02 \x01(\x0b\x32\x1a.branchgraph.v1.LogRequest\x12\x15\n\rearlier_until\x18Z \x01(\x03\"J\n\x10GetCommitRequest\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\r\n\x05stamp\x18\x02 \x01(\x03\x12\x17\n\x0ftakes_snapshots\x18\x03 \x01(\x08\"\x98\x02\n\nCommitInfo\x12\r\n\x05stamp\x18\x01 \x01(\x03\x12\x13\n\x0bunix_micros\x18\x02 \x01(\x03\x12\x0e\n\x06\x61uthor\x18\x03 \x01(\t\x12\x0f\n\x07message\x18\x04 \x01(\t\x12\x14\n\x0cstamp_before\x18\x05 \x01(\x03\x12(\n\x06\x62\x65\x66ore\x18\x1f \x01(\x0b\x32\x18.branchgraph.v1.Snapshot\x12\'\n\x05\x61\x66ter\x18  \x01(\x0b\x32\x18.branchgraph.v1.Snapshot\x12)\n\x07\x63hanges\x18\x06 \x01(\x0b\x32\x18.branchgraph.v1.DiffPage\x12\x14\n\x0cimport_began\x18\x14 \x01(\x03\x12\x1b\n\x13import_replaces_all\x18\x1e \x01(\x08\x32\x9a\x01\n\x07\x43ommits\x12?\n\x03Log\x12\x1a.branchgraph.v1.LogRequest\x1a\x17.branchgraph.v1.LogPage\"\x03\x90\x02\x01\x12N\n\tGetCommit\x12 .branchgraph.v1.GetCommitRequest\x1a\x1a.branchgraph.v1.CommitInfo\"\x03\x90\x02\x01\x42%\n\x13org.branchgraph.apiB\x0c\x43ommitsProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1c\x62ranchgraph/v1/commits.proto\x12\x0e\x62ranchgraph.v1\x1a\x1c\x62ranchgraph/v1/compare.proto\"\x8a\x01\n\nLogRequest\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\r\n\x05since\x18\x02 \x01(\x03\x12\r\n\x05until\x18\x03 \x01(\x03\x12\x0e\n\x06\x61uthor\x18\x04 \x01(\t\x12\n\n\x02id\x18\x05 \x01(\t\x12\r\n\x05limit\x18\x06 \x01(\r\x12\x0e\n\x06\x66ollow\x18\x07 \x01(\x08\x12\x13\n\x0blisted_from\x18\x46 \x01(\x03\"w\n\x07LogPage\x12+\n\x07\x63ommits\x18\x01 \x03(\x0b\x32\x1a.branchgraph.v1.CommitInfo\x12(\n\x04rest\x18\x02 \x01(\x0b\x32\x1a.branchgraph.v1.LogRequest\x12\x15\n\rearlier_until\x18Z \x01(\x03\"J\n\x10GetCommitRequest\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\r\n\x05stamp\x18\x02 \x01(\x03\x12\x17\n\x0ftakes_snapshots\x18\x03 \x01(\x08\"\xe5\x02\n\nCommitInfo\x12\r\n\x05stamp\x18\x01 \x01(\x03\x12\x13\n\x0bunix_micros\x18\x02 \x01(\x03\x12\x0e\n\x06\x61uthor\x18\x03 \x01(\t\x12\x0f\n\x07message\x18\x04 \x01(\t\x12\x14\n\x0cstamp_before\x18\x05 \x01(\x03\x12(\n\x06\x62\x65\x66ore\x18\x1f \x01(\x0b\x32\x18.branchgraph.v1.Snapshot\x12\'\n\x05\x61\x66ter\x18  \x01(\x0b\x32\x18.branchgraph.v1.Snapshot\x12)\n\x07\x63hanges\x18\x06 \x01(\x0b\x32\x18.branchgraph.v1.DiffPage\x12\x14\n\x0cimport_began\x18\x14 \x01(\x03\x12\x1b\n\x13import_replaces_all\x18\x1e \x01(\x08\x12\x13\n\x0bmerged_from\x18\x46 \x01(\t\x12\x16\n\x0emerged_authors\x18G \x03(\t\x12\x1e\n\x16merged_authors_partial\x18H \x01(\x08\x32\x9a\x01\n\x07\x43ommits\x12?\n\x03Log\x12\x1a.branchgraph.v1.LogRequest\x1a\x17.branchgraph.v1.LogPage\"\x03\x90\x02\x01\x12N\n\tGetCommit\x12 .branchgraph.v1.GetCommitRequest\x1a\x1a.branchgraph.v1.CommitInfo\"\x03\x90\x02\x01\x42%\n\x13org.branchgraph.apiB\x0c\x43ommitsProtoP\x01\x62\x06proto3')
 
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, globals())
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'branchgraph.v1.commits_pb2', globals())
@@ -26,14 +26,14 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   _COMMITS.methods_by_name['Log']._serialized_options = b'\220\002\001'
   _COMMITS.methods_by_name['GetCommit']._options = None
   _COMMITS.methods_by_name['GetCommit']._serialized_options = b'\220\002\001'
-  _LOGREQUEST._serialized_start=78
-  _LOGREQUEST._serialized_end=195
-  _LOGPAGE._serialized_start=197
-  _LOGPAGE._serialized_end=316
-  _GETCOMMITREQUEST._serialized_start=318
-  _GETCOMMITREQUEST._serialized_end=392
-  _COMMITINFO._serialized_start=395
-  _COMMITINFO._serialized_end=675
-  _COMMITS._serialized_start=678
-  _COMMITS._serialized_end=832
+  _LOGREQUEST._serialized_start=79
+  _LOGREQUEST._serialized_end=217
+  _LOGPAGE._serialized_start=219
+  _LOGPAGE._serialized_end=338
+  _GETCOMMITREQUEST._serialized_start=340
+  _GETCOMMITREQUEST._serialized_end=414
+  _COMMITINFO._serialized_start=417
+  _COMMITINFO._serialized_end=774
+  _COMMITS._serialized_start=777
+  _COMMITS._serialized_end=931
 # @@protoc_insertion_point(module_scope)

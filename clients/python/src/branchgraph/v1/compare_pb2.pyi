@@ -99,19 +99,21 @@ class NamedSnapshot(_message.Message):
     def __init__(self, name: _Optional[str] = ..., snapshot: _Optional[_Union[Snapshot, _Mapping]] = ..., ancestors: _Optional[_Iterable[_Union[Snapshot, _Mapping]]] = ...) -> None: ...
 
 class PageRequest(_message.Message):
-    __slots__ = ["keep", "limit", "only", "range", "to"]
+    __slots__ = ["also_from", "keep", "limit", "only", "range", "to"]
+    ALSO_FROM_FIELD_NUMBER: _ClassVar[int]
     FROM_FIELD_NUMBER: _ClassVar[int]
     KEEP_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     ONLY_FIELD_NUMBER: _ClassVar[int]
     RANGE_FIELD_NUMBER: _ClassVar[int]
     TO_FIELD_NUMBER: _ClassVar[int]
+    also_from: _containers.RepeatedCompositeFieldContainer[Snapshot]
     keep: int
     limit: int
     only: Selection
     range: Range
     to: Snapshot
-    def __init__(self, to: _Optional[_Union[Snapshot, _Mapping]] = ..., range: _Optional[_Union[Range, _Mapping]] = ..., limit: _Optional[int] = ..., keep: _Optional[int] = ..., only: _Optional[_Union[Selection, _Mapping]] = ..., **kwargs) -> None: ...
+    def __init__(self, to: _Optional[_Union[Snapshot, _Mapping]] = ..., range: _Optional[_Union[Range, _Mapping]] = ..., limit: _Optional[int] = ..., keep: _Optional[int] = ..., only: _Optional[_Union[Selection, _Mapping]] = ..., also_from: _Optional[_Iterable[_Union[Snapshot, _Mapping]]] = ..., **kwargs) -> None: ...
 
 class Range(_message.Message):
     __slots__ = ["carry", "to"]

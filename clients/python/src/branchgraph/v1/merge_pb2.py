@@ -14,7 +14,7 @@ _sym_db = _symbol_database.Default()
 from branchgraph.v1 import compare_pb2 as branchgraph_dot_v1_dot_compare__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1a\x62ranchgraph/v1/merge.proto\x12\x0e\x62ranchgraph.v1\x1a\x1c\x62ranchgraph/v1/compare.proto\"\x80\x04\n\x0cMergeRequest\x12\x0e\n\x06source\x18\x01 \x01(\t\x12\x0e\n\x06target\x18\x02 \x01(\t\x12\x31\n\x06prefer\x18\x03 \x01(\x0e\x32!.branchgraph.v1.MergeRequest.Side\x12\x0f\n\x07\x64ry_run\x18\x04 \x01(\x08\x12\x12\n\nrequest_id\x18\x05 \x01(\x06\x12\x10\n\x08\x62\x65gun_in\x18\x1a \x01(\x03\x12\x15\n\rpiece_records\x18\x06 \x01(\r\x12\x17\n\x0f\x66rom_fork_point\x18\x07 \x01(\x08\x12\x17\n\x0f\x61llow_unrelated\x18\x0c \x01(\x08\x12\'\n\x04only\x18\r \x01(\x0b\x32\x19.branchgraph.v1.Selection\x12\x0f\n\x07message\x18\x0e \x01(\t\x12\x12\n\nrevert_all\x18\x19 \x01(\x08\x12\x15\n\rtakes_refusal\x18( \x01(\x08\x12+\n\x04pick\x18\x10 \x01(\x0b\x32\x1b.branchgraph.v1.CommitRangeH\x00\x12-\n\x06revert\x18\x11 \x01(\x0b\x32\x1b.branchgraph.v1.CommitRangeH\x00\x12\x12\n\x08reset_to\x18\x12 \x01(\x03H\x00\x12\x13\n\trebase_at\x18\x13 \x01(\x03H\x00\"+\n\x04Side\x12\x0b\n\x07NEITHER\x10\x00\x12\n\n\x06SOURCE\x10\x01\x12\n\n\x06TARGET\x10\x02\x42\x06\n\x04kind\"F\n\x0b\x43ommitRange\x12\x0f\n\x05\x66irst\x18\x01 \x01(\x03H\x00\x12\x0f\n\x05\x61\x66ter\x18\x02 \x01(\x03H\x00\x12\x0c\n\x04last\x18\x03 \x01(\x03\x42\x07\n\x05start\"e\n\rMergeConflict\x12\x0c\n\x04kind\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\t\x12\x0c\n\x04name\x18\x03 \x01(\t\x12\x0c\n\x04\x62\x61se\x18\x04 \x01(\t\x12\x0e\n\x06source\x18\x05 \x01(\t\x12\x0e\n\x06target\x18\x06 \x01(\t\"\xda\x01\n\x0bMergeResult\x12\r\n\x05stamp\x18\x01 \x01(\x03\x12\x30\n\tconflicts\x18\x02 \x03(\x0b\x32\x1d.branchgraph.v1.MergeConflict\x12\x16\n\x0e\x63onflict_count\x18\x03 \x01(\x04\x12\x10\n\x08\x65ntities\x18\x04 \x01(\x04\x12\r\n\x05links\x18\x05 \x01(\x04\x12/\n\x08progress\x18\x06 \x01(\x0b\x32\x1d.branchgraph.v1.MergeProgress\x12\x0f\n\x07rebased\x18\x07 \x01(\t\x12\x0f\n\x07refusal\x18\x14 \x01(\t\"\x84\x01\n\rMergeProgress\x12\x32\n\x05phase\x18\x01 \x01(\x0e\x32#.branchgraph.v1.MergeProgress.Phase\x12\r\n\x05share\x18\x02 \x01(\x02\"0\n\x05Phase\x12\x0b\n\x07WAITING\x10\x00\x12\r\n\tCOMPARING\x10\x01\x12\x0b\n\x07WRITING\x10\x02\x32L\n\x06Merges\x12\x42\n\x05Merge\x12\x1c.branchgraph.v1.MergeRequest\x1a\x1b.branchgraph.v1.MergeResultB#\n\x13org.branchgraph.apiB\nMergeProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1a\x62ranchgraph/v1/merge.proto\x12\x0e\x62ranchgraph.v1\x1a\x1c\x62ranchgraph/v1/compare.proto\"f\n\x10\x46indBasesRequest\x12(\n\x06source\x18\x01 \x01(\x0b\x32\x18.branchgraph.v1.Snapshot\x12(\n\x06target\x18\x02 \x01(\x0b\x32\x18.branchgraph.v1.Snapshot\"5\n\nMergeBases\x12\'\n\x05\x62\x61ses\x18\x01 \x03(\x0b\x32\x18.branchgraph.v1.Snapshot\"\x80\x04\n\x0cMergeRequest\x12\x0e\n\x06source\x18\x01 \x01(\t\x12\x0e\n\x06target\x18\x02 \x01(\t\x12\x31\n\x06prefer\x18\x03 \x01(\x0e\x32!.branchgraph.v1.MergeRequest.Side\x12\x0f\n\x07\x64ry_run\x18\x04 \x01(\x08\x12\x12\n\nrequest_id\x18\x05 \x01(\x06\x12\x10\n\x08\x62\x65gun_in\x18\x1a \x01(\x03\x12\x15\n\rpiece_records\x18\x06 \x01(\r\x12\x17\n\x0f\x66rom_fork_point\x18\x07 \x01(\x08\x12\x17\n\x0f\x61llow_unrelated\x18\x0c \x01(\x08\x12\'\n\x04only\x18\r \x01(\x0b\x32\x19.branchgraph.v1.Selection\x12\x0f\n\x07message\x18\x0e \x01(\t\x12\x12\n\nrevert_all\x18\x19 \x01(\x08\x12\x15\n\rtakes_refusal\x18( \x01(\x08\x12+\n\x04pick\x18\x10 \x01(\x0b\x32\x1b.branchgraph.v1.CommitRangeH\x00\x12-\n\x06revert\x18\x11 \x01(\x0b\x32\x1b.branchgraph.v1.CommitRangeH\x00\x12\x12\n\x08reset_to\x18\x12 \x01(\x03H\x00\x12\x13\n\trebase_at\x18\x13 \x01(\x03H\x00\"+\n\x04Side\x12\x0b\n\x07NEITHER\x10\x00\x12\n\n\x06SOURCE\x10\x01\x12\n\n\x06TARGET\x10\x02\x42\x06\n\x04kind\"F\n\x0b\x43ommitRange\x12\x0f\n\x05\x66irst\x18\x01 \x01(\x03H\x00\x12\x0f\n\x05\x61\x66ter\x18\x02 \x01(\x03H\x00\x12\x0c\n\x04last\x18\x03 \x01(\x03\x42\x07\n\x05start\"e\n\rMergeConflict\x12\x0c\n\x04kind\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\t\x12\x0c\n\x04name\x18\x03 \x01(\t\x12\x0c\n\x04\x62\x61se\x18\x04 \x01(\t\x12\x0e\n\x06source\x18\x05 \x01(\t\x12\x0e\n\x06target\x18\x06 \x01(\t\"\xda\x01\n\x0bMergeResult\x12\r\n\x05stamp\x18\x01 \x01(\x03\x12\x30\n\tconflicts\x18\x02 \x03(\x0b\x32\x1d.branchgraph.v1.MergeConflict\x12\x16\n\x0e\x63onflict_count\x18\x03 \x01(\x04\x12\x10\n\x08\x65ntities\x18\x04 \x01(\x04\x12\r\n\x05links\x18\x05 \x01(\x04\x12/\n\x08progress\x18\x06 \x01(\x0b\x32\x1d.branchgraph.v1.MergeProgress\x12\x0f\n\x07rebased\x18\x07 \x01(\t\x12\x0f\n\x07refusal\x18\x14 \x01(\t\"\x84\x01\n\rMergeProgress\x12\x32\n\x05phase\x18\x01 \x01(\x0e\x32#.branchgraph.v1.MergeProgress.Phase\x12\r\n\x05share\x18\x02 \x01(\x02\"0\n\x05Phase\x12\x0b\n\x07WAITING\x10\x00\x12\r\n\tCOMPARING\x10\x01\x12\x0b\n\x07WRITING\x10\x02\x32\x9c\x01\n\x06Merges\x12\x42\n\x05Merge\x12\x1c.branchgraph.v1.MergeRequest\x1a\x1b.branchgraph.v1.MergeResult\x12N\n\tFindBases\x12 .branchgraph.v1.FindBasesRequest\x1a\x1a.branchgraph.v1.MergeBases\"\x03\x90\x02\x01\x42#\n\x13org.branchgraph.apiB\nMergeProtoP\x01\x62\x06proto3')
 
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, globals())
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'branchgraph.v1.merge_pb2', globals())
@@ -22,20 +22,26 @@ if _descriptor._USE_C_DESCRIPTORS == False:
 
   DESCRIPTOR._options = None
   DESCRIPTOR._serialized_options = b'\n\023org.branchgraph.apiB\nMergeProtoP\001'
-  _MERGEREQUEST._serialized_start=77
-  _MERGEREQUEST._serialized_end=589
-  _MERGEREQUEST_SIDE._serialized_start=538
-  _MERGEREQUEST_SIDE._serialized_end=581
-  _COMMITRANGE._serialized_start=591
-  _COMMITRANGE._serialized_end=661
-  _MERGECONFLICT._serialized_start=663
-  _MERGECONFLICT._serialized_end=764
-  _MERGERESULT._serialized_start=767
-  _MERGERESULT._serialized_end=985
-  _MERGEPROGRESS._serialized_start=988
-  _MERGEPROGRESS._serialized_end=1120
-  _MERGEPROGRESS_PHASE._serialized_start=1072
-  _MERGEPROGRESS_PHASE._serialized_end=1120
-  _MERGES._serialized_start=1122
-  _MERGES._serialized_end=1198
+  _MERGES.methods_by_name['FindBases']._options = None
+  _MERGES.methods_by_name['FindBases']._serialized_options = b'\220\002\001'
+  _FINDBASESREQUEST._serialized_start=76
+  _FINDBASESREQUEST._serialized_end=178
+  _MERGEBASES._serialized_start=180
+  _MERGEBASES._serialized_end=233
+  _MERGEREQUEST._serialized_start=236
+  _MERGEREQUEST._serialized_end=748
+  _MERGEREQUEST_SIDE._serialized_start=697
+  _MERGEREQUEST_SIDE._serialized_end=740
+  _COMMITRANGE._serialized_start=750
+  _COMMITRANGE._serialized_end=820
+  _MERGECONFLICT._serialized_start=822
+  _MERGECONFLICT._serialized_end=923
+  _MERGERESULT._serialized_start=926
+  _MERGERESULT._serialized_end=1144
+  _MERGEPROGRESS._serialized_start=1147
+  _MERGEPROGRESS._serialized_end=1279
+  _MERGEPROGRESS_PHASE._serialized_start=1231
+  _MERGEPROGRESS_PHASE._serialized_end=1279
+  _MERGES._serialized_start=1282
+  _MERGES._serialized_end=1438
 # @@protoc_insertion_point(module_scope)

@@ -17,6 +17,20 @@ class CommitRange(_message.Message):
     last: int
     def __init__(self, first: _Optional[int] = ..., after: _Optional[int] = ..., last: _Optional[int] = ...) -> None: ...
 
+class FindBasesRequest(_message.Message):
+    __slots__ = ["source", "target"]
+    SOURCE_FIELD_NUMBER: _ClassVar[int]
+    TARGET_FIELD_NUMBER: _ClassVar[int]
+    source: _compare_pb2.Snapshot
+    target: _compare_pb2.Snapshot
+    def __init__(self, source: _Optional[_Union[_compare_pb2.Snapshot, _Mapping]] = ..., target: _Optional[_Union[_compare_pb2.Snapshot, _Mapping]] = ...) -> None: ...
+
+class MergeBases(_message.Message):
+    __slots__ = ["bases"]
+    BASES_FIELD_NUMBER: _ClassVar[int]
+    bases: _containers.RepeatedCompositeFieldContainer[_compare_pb2.Snapshot]
+    def __init__(self, bases: _Optional[_Iterable[_Union[_compare_pb2.Snapshot, _Mapping]]] = ...) -> None: ...
+
 class MergeConflict(_message.Message):
     __slots__ = ["base", "id", "kind", "name", "source", "target"]
     BASE_FIELD_NUMBER: _ClassVar[int]

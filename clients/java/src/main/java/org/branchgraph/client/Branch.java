@@ -355,6 +355,15 @@ public final class Branch {
     database.inspector().diff(latest(), other.latest(), only, pages);
   }
 
+  /** What a merge of the other would be asked to bring. Returns its stamp, to merge just that. */
+  public long diffFromBase(Branch other, Selection only, Consumer<DiffPage> pages) {
+    database.requireSameCluster(other.database);
+    Snapshot source = other.latest();
+    Inspector inspector = database.inspector();
+    inspector.diff(inspector.bases(source, latest()), source, only, pages);
+    return source.getStamp();
+  }
+
   /**
    * Merges this branch's changes into another, in one commit. If there are conflicts and neither
    * side is preferred, nothing changes: the result lists them, and its stamp is 0.
@@ -365,8 +374,17 @@ public final class Branch {
 
   /** With any of a request's options, such as {@code only} or {@code dry_run}. */
   public MergeResult mergeInto(Branch target, MergeRequest options) {
+    return mergeInto(target, ref(), options);
+  }
+
+  /** Merges this branch as it was at the stamp. A later merge brings the rest. */
+  public MergeResult mergeInto(Branch target, long at, MergeRequest options) {
+    return mergeInto(target, ref() + "@" + checked(at), options);
+  }
+
+  private MergeResult mergeInto(Branch target, String source, MergeRequest options) {
     database.requireSameCluster(target.database);
-    var request = MergeRequest.newBuilder().setMessage(message).mergeFrom(options).setSource(ref());
+    var request = MergeRequest.newBuilder().setMessage(message).mergeFrom(options).setSource(source);
     request.setRequestId(Database.newRequestId());
     return target.takeMerge(request.build(), progress -> {});
   }

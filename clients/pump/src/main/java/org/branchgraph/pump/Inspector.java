@@ -1,5 +1,7 @@
 package org.branchgraph.pump;
 
+import org.branchgraph.api.FindBasesRequest;
+import org.branchgraph.api.MergesGrpc;
 import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
 import java.nio.ByteBuffer;
@@ -122,11 +124,23 @@ public final class Inspector {
 
   /** As the other, for some types or props. */
   public void diff(Snapshot from, Snapshot to, Selection only, Consumer<DiffPage> pages) {
+    diff(List.of(from), to, only, pages);
+  }
+
+  /** From the first snapshot, without what any of the others has already. */
+  public void diff(List<Snapshot> from, Snapshot to, Selection only, Consumer<DiffPage> pages) {
+    var request = PageRequest.newBuilder().setFrom(from.get(0)).setTo(to).setOnly(only);
     readAll(
         pagesOf(CompareGrpc.getDiffMethod()),
-        List.of(PageRequest.newBuilder().setFrom(from).setTo(to).setOnly(only).build()),
+        List.of(request.addAllAlsoFrom(from.subList(1, from.size())).build()),
         DiffPage::getRest,
         (step, page) -> pages.accept(page));
+  }
+
+  /** What a merge of the source into the target would start from. Mostly that is one snapshot. */
+  public List<Snapshot> bases(Snapshot source, Snapshot target) {
+    var request = FindBasesRequest.newBuilder().setSource(source).setTarget(target);
+    return cluster.call(MergesGrpc.getFindBasesMethod(), request.build()).getBasesList();
   }
 
   /** Verifies the branches, and all that they inherit. */

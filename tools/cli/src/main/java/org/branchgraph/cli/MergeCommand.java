@@ -1,5 +1,6 @@
 package org.branchgraph.cli;
 
+import org.branchgraph.client.Branch;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.branchgraph.api.MergeRequest;
@@ -11,7 +12,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "merge", description = "Merge a branch's changes into another, in one commit.")
 final class MergeCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "B", description = "The branch whose changes are taken.")
+  @Parameters(paramLabel = "B", description = "The branch whose changes are taken, or B@WHEN for it as it was then.")
   private String source;
 
   @Option(
@@ -40,15 +41,20 @@ final class MergeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    MergeRequest request =
+    String[] parts = source.split("@", 2);
+    String name = parts[0].isEmpty() ? source : parts[0];
+    MergeRequest.Builder request =
         options
-            .request(source, target)
+            .request(name, target)
             .setOnly(only.selection())
             .setFromForkPoint(fromForkPoint)
-            .setAllowUnrelated(allowUnrelated)
-            .build();
+            .setAllowUnrelated(allowUnrelated);
     try (Database db = client.connect()) {
-      return options.run(db, request, source, output);
+      if (!name.equals(source)) {
+        Branch branch = db.branch(name);
+        request.setSource(branch.ref() + "@" + branch.stampOf(parts[1]));
+      }
+      return options.run(db, request.build(), name, output);
     }
   }
 }

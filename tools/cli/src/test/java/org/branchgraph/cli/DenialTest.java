@@ -73,7 +73,7 @@ class DenialTest {
   private static final Map<TokenRole, String> CALLS_BY_LEAST_ROLE =
       Map.of(
           READER,
-          "GetLabels GetBranch ListBranches ListTags FindStamp Snapshots Diff Digest CheckGraph CheckReplicas"
+          "FindBases GetLabels GetBranch ListBranches ListTags FindStamp Snapshots Diff Digest CheckGraph CheckReplicas"
               + " History Table GetStatus GetCollection CutChunks GetSyncProgress ListPartners"
               + " BeginChange ListUsage Match Log GetCommit ListActivity Cancel GetUsage",
           WRITER,

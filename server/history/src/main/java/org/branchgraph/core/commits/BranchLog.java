@@ -1,5 +1,6 @@
 package org.branchgraph.core.commits;
 
+import org.branchgraph.core.view.View;
 import static java.util.Objects.requireNonNullElse;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
@@ -171,7 +172,7 @@ public final class BranchLog {
     boolean beginsEarlier =
         request.getSince() != 0
             && Rebases.namedAfter(catalogView, named, request.getSince()).size() > 1;
-    LogPage page = of(named).read(request, until);
+    LogPage page = of(named).withCopiedMerges(request, until);
     if (page.hasRest() || named.getRebasedAt() == 0) {
       return page;
     }
@@ -179,6 +180,21 @@ public final class BranchLog {
     return beginsEarlier
         ? page.toBuilder().setRest(request.toBuilder().setUntil(earlier)).build()
         : page.toBuilder().setEarlierUntil(earlier).build();
+  }
+
+  private LogPage withCopiedMerges(LogRequest request, long until) {
+    LogPage page = read(request, until);
+    if (!request.getId().isEmpty() || !(branch.getMirror() || branch.getRestoredAt() != 0)) {
+      return page;
+    }
+    LogRequest fixed = request.toBuilder().setUntil(until).setLimit(limitOf(request)).build();
+    View view = Snapshots.view(catalog.view(), row(), until);
+    return MergeNotes.addCopied(page, fixed, row(), view, reader, deadline);
+  }
+
+  private static int limitOf(LogRequest request) {
+    long limit = Integer.toUnsignedLong(request.getLimit());
+    return limit == 0 ? LIMIT_DEFAULT : (int) Math.min(limit, LIMIT_MAX);
   }
 
   /** A page ends where a rebase gave the name to another branch. */
@@ -222,7 +238,6 @@ public final class BranchLog {
     views.requireWhole(branch, until, deadline);
     long asked = Longs.max(request.getSince(), branch.getForkedAt(), branch.getIdFreeSince());
     long since = Math.max(asked, keptSince());
-    long limit = Integer.toUnsignedLong(request.getLimit());
     CommitsQuery.Builder query =
         CommitsQuery.newBuilder()
             .setLayer(branch.getId())
@@ -231,7 +246,7 @@ public final class BranchLog {
             .setOldestFirst(request.getFollow())
             .setWithKeys(request.getFollow())
             .setBytes(PAGE_BYTES)
-            .setLimit(limit == 0 ? LIMIT_DEFAULT : (int) Math.min(limit, LIMIT_MAX));
+            .setLimit(limitOf(request));
     IndexedCommits found =
         since >= until
             ? none(since)
@@ -364,7 +379,7 @@ public final class BranchLog {
                     .setStampBefore(stampBefore(commit.getStamp(), request))
                     .setUnixMicros(time.applyAsLong(commit.getStamp()))
                     .setAuthor(users.getOrDefault(commit.getAuthor(), ""))
-                    .mergeFrom(ImportMarks.read(commit.getMessage()))
+                    .mergeFrom(MergeNotes.read(commit.getMessage()))
                     .build())
         .toList();
   }

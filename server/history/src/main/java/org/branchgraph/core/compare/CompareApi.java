@@ -1,5 +1,6 @@
 package org.branchgraph.core.compare;
 
+import java.util.ArrayList;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import io.grpc.MethodDescriptor;
@@ -146,8 +147,9 @@ public final class CompareApi {
     if (carried != 0 && carried != Sum.BYTES) {
       throw INVALID_ARGUMENT.because("pass a page's rest on unchanged");
     }
-    List<Snapshot> read =
-        request.hasFrom() ? List.of(request.getFrom(), request.getTo()) : List.of(request.getTo());
+    List<Snapshot> read = new ArrayList<>(request.hasFrom() ? List.of(request.getFrom()) : List.of());
+    read.add(request.getTo());
+    read.addAll(request.getAlsoFromList());
     // A mirror's stamps are another cluster's, and are kept as long as they are published.
     read.stream().filter(snapshot -> !isOfMirror(snapshot)).forEach(each -> lease(each.getStamp()));
     lease(request.getKeep());
@@ -204,7 +206,19 @@ public final class CompareApi {
     return new Selector(
             request.getOnly(),
             List.of(lookups.source(from, deadline), lookups.source(to, deadline)))
-        .pick(slice(from, to, request, deadline));
+        .pick(newToAll(slice(from, to, request, deadline), to, request, deadline));
+  }
+
+  /** Leaves out what one of the request's further starting points has already. */
+  private Difference.Slice newToAll(
+      Difference.Slice slice, View to, PageRequest request, Deadline deadline) {
+    Difference.Slice left = slice;
+    for (Snapshot other : request.getAlsoFromList()) {
+      left =
+          new Difference(router, reader, Snapshots.view(catalog.view(), other), to)
+              .alsoIn(left, ApiRanges.span(request.getRange()), deadline);
+    }
+    return left;
   }
 
   private static DiffPage diff(Difference.Slice slice, PageRequest request) {

@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import org.branchgraph.core.commits.MergeNotes;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
@@ -189,6 +190,8 @@ final class LargeMerge {
           });
       return merge;
     }
+    MergeNotes.record(request.getMessage(), caller.user(), request.getRequestId())
+        .ifPresent(spool::write);
     spool.flush();
     Failure noRoom = lackOfRoomInTarget(spool);
     if (noRoom != null) {

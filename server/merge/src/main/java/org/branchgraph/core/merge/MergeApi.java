@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import org.branchgraph.core.catalog.ClusterVersion;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
@@ -87,6 +88,10 @@ public final class MergeApi {
 
   public void register(Api api) {
     api.serve(MergesGrpc.getMergeMethod(), Caller.Role.WRITER, this::mergeAndLog);
+    api.serve(
+        MergesGrpc.getFindBasesMethod(),
+        Caller.Role.READER,
+        (caller, request, deadline) -> factory.findBases(request, deadline));
   }
 
   private MergeResult mergeAndLog(Caller caller, MergeRequest request, Deadline deadline) {
@@ -103,7 +108,7 @@ public final class MergeApi {
             case RESET_TO -> "reset";
             case REBASE_AT -> "rebased";
           },
-          catalogView.nameOf(request.getSource()),
+          catalogView.nameOf(MergeSource.of(request).branch()),
           catalogView.nameOf(request.getTarget()),
           result.getStamp(),
           result.getEntities(),
@@ -158,7 +163,7 @@ public final class MergeApi {
     }
     if (!begun && !held && !ended) {
       Limits.checkMessage(request.getMessage());
-      Branch source = views.branch(request.getSource(), deadline);
+      Branch source = views.branch(MergeSource.of(request).branch(), deadline);
       check(request, source, target);
       if (!request.getDryRun()) {
         views.quotas().requireRoom(target, deadline);
@@ -214,6 +219,8 @@ public final class MergeApi {
       throw INVALID_ARGUMENT.because("prefer the source, the target or neither");
     } else if (!plain && (request.getFromForkPoint() || request.getAllowUnrelated())) {
       throw INVALID_ARGUMENT.because("only a plain merge can be given another base");
+    } else if (!plain && MergeSource.of(request).at() != 0) {
+      throw INVALID_ARGUMENT.because("only a plain merge takes its source at a stamp");
     } else if (!plain && !request.hasPick() && source.getId() != target.getId()) {
       throw INVALID_ARGUMENT.because("give the branch as the source and as the target");
     } else if ((request.hasResetTo() || request.hasRebaseAt())
@@ -239,9 +246,24 @@ public final class MergeApi {
       Deadline deadline) {
     Replay replay = factory.replay(asked, source, deadline);
     String message = replay == null ? "Merge " + source.getName() : replay.message();
-    MergeRequest request =
+    MergeRequest titled =
         asked.getMessage().isEmpty() ? asked.toBuilder().setMessage(message).build() : asked;
-    SourcePin from = factory.pin(source, chosen, target, replay, deadline);
+    long at = MergeSource.of(asked).at();
+    SourcePin from =
+        at == 0
+            ? factory.pin(source, chosen, target, replay, deadline)
+            : factory.pinAt(source, at, target, deadline);
+    boolean isNoted =
+        chosen == null
+            && (replay == null || asked.hasPick())
+            && !asked.getDryRun()
+            && ClusterVersion.isInForce(ClusterVersion.SINCE_0_6_0, catalog.view());
+    MergeRequest request =
+        isNoted
+            ? titled.toBuilder()
+                .setMessage(factory.noted(titled, source.getName(), from, target, deadline))
+                .build()
+            : titled;
     // The caller may have had its answer from another node, and changed the source since.
     if (deadline.abandoned().getAsBoolean()) {
       throw UNAVAILABLE.because("the caller left before the merge began");

@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import org.branchgraph.core.runtime.Deadline;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
@@ -81,6 +82,15 @@ final class MergeBase {
         ancestry.beyond(source, ancestry.held(target, ofTarget, ancestry.descent(source).keySet()));
     Map<GlobalBranch, Long> held = ancestry.held(target, ofTarget, offered.keySet());
     return new MergeBase(ancestry, freshCatalog.get(), source, offered, target, held);
+  }
+
+  static MergeBase between(Ancestry ancestry, View source, View target, Deadline deadline) {
+    return between(
+        ancestry,
+        source,
+        target,
+        MergeSide.of(ancestry.reader(), target, () -> deadline),
+        () -> ancestry.catalog().refresh(deadline));
   }
 
   Map<GlobalBranch, Long> offered() {

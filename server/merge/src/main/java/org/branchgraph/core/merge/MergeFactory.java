@@ -1,5 +1,13 @@
 package org.branchgraph.core.merge;
 
+import org.branchgraph.api.MergeBases;
+import org.branchgraph.core.catalog.ClusterVersion;
+import org.branchgraph.core.compare.Selector;
+import org.branchgraph.core.commits.MergeNote;
+import org.branchgraph.api.FindBasesRequest;
+import org.branchgraph.core.view.View;
+import org.branchgraph.core.catalog.Retention;
+import org.branchgraph.core.commits.MergeNotes;
 import java.util.List;
 import java.util.function.Supplier;
 import org.branchgraph.api.MergeRequest;
@@ -54,6 +62,59 @@ public final class MergeFactory {
   @Nullable Replay replay(MergeRequest request, Branch source, Deadline deadline) {
     BranchLog.Factory logs = new BranchLog.Factory(catalog, clock, router, views, reader, heap);
     return Replay.of(new Snapshots(catalog, views), logs, request, source, deadline);
+  }
+
+  /** Of the branch as it was at a stamp that the user has named. */
+  SourcePin pinAt(Branch named, long stamp, Branch target, Deadline deadline) {
+    int holder = new Snapshots(catalog, views).at(named, stamp, deadline).getBranch();
+    Branch then = Snapshots.branch(catalog.view(), holder);
+    Branch maker = Retention.makerOf(catalog.view(), then, stamp);
+    Branch source = then.getMirror() || maker.getId() == target.getId() ? then : maker;
+    return pin(source, () -> Snapshots.of(source.getId(), stamp), target, null, deadline);
+  }
+
+  /** The request's message, with a note of what the merge or pick brings. */
+  String noted(
+      MergeRequest request, String name, SourcePin from, Branch target, Deadline deadline) {
+    Ancestry ancestry = new Ancestry(catalog, router, views, reader, () -> deadline);
+    Snapshot source = from.snapshot();
+    View other =
+        from.replay() instanceof Replay pick && pick.base() instanceof Snapshot before
+            ? Snapshots.view(catalog.view(), before)
+            : views.latest(target, deadline);
+    View offered = Snapshots.view(catalog.view(), source);
+    MergeNote.Builder note =
+        MergeNote.newBuilder()
+            .setSource(ancestry.descents().name(offered.top().id(), offered.stamp()))
+            .setPartial(request.hasPick() || !Selector.takesAll(request.getOnly()))
+            .setCommit(
+                new BroughtAuthors(ancestry, deadline)
+                    .of(offered, other)
+                    .setMergedFrom(name + "@" + source.getStamp()));
+    return MergeNotes.marked(request.getMessage(), note.build());
+  }
+
+  MergeBases findBases(FindBasesRequest request, Deadline deadline) {
+    Ancestry ancestry = new Ancestry(catalog, router, views, reader, () -> deadline);
+    List<View> found =
+        new Snapshots(catalog, views)
+            .reading(
+                List.of(request.getSource(), request.getTarget()),
+                deadline,
+                view ->
+                    MergeBase.between(
+                            ancestry,
+                            Snapshots.view(view, request.getSource()),
+                            Snapshots.view(view, request.getTarget()),
+                            deadline)
+                        .find(MergeRequest.getDefaultInstance()));
+    if (found.size() > 1) {
+      ClusterVersion.require(
+          ClusterVersion.SINCE_0_6_0, catalog.view(), "differences from several bases");
+    }
+    MergeBases.Builder bases = MergeBases.newBuilder();
+    found.forEach(base -> bases.addBases(Snapshots.of(base.top().id(), base.stamp())));
+    return bases.build();
   }
 
   SourcePin pin(

@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import org.branchgraph.core.commits.MergeNotes;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import com.google.protobuf.ByteString;
@@ -116,6 +117,10 @@ final class SmallMerge implements Outcome {
     MergeResult result =
         merge.decide(() -> Snapshots.view(catalog.view(), tx.branch(), Long.MAX_VALUE), 1, this);
     wasEmpty = merge.isWanted() && !merge.writes();
+    if (merge.writes()) {
+      MergeNotes.record(request.getMessage(), caller.user(), request.getRequestId())
+          .ifPresent(this::write);
+    }
     if (merge.isWanted()) {
       source.requireStanding();
       if (Endings.include(catalog.view(), request)) {

@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import java.util.function.Consumer;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.collect.Sets;
@@ -46,6 +47,13 @@ final class SourcePin {
   /** By then a merge that is alive has ended, or has become a job. */
   private static final long PATIENCE = 10 * Stamps.SECOND;
 
+  private enum Pinning {
+    MADE,
+    /** An earlier merge has made the same snapshot a base. */
+    PRESENT,
+    BUSY
+  }
+
   private final Catalog catalog;
   private final Clock clock;
   private final Router router;
@@ -61,6 +69,7 @@ final class SourcePin {
   private final Set<String> oppositeEndedBefore;
   private final long revivals;
   private boolean pinned;
+  private long beganAt;
   private boolean picks;
 
   /** With every commit acknowledged so far, unless it is a replay's, which needs no pin. */
@@ -173,22 +182,26 @@ final class SourcePin {
   /** False if the merge has to wait for another, and then take a new snapshot. */
   boolean pin(Deadline deadline) {
     long stamp = snapshot.getStamp();
+    beganAt = clock.now();
     Trial trial =
         Trial.newBuilder()
             .setSource(source.getId())
             .setTarget(target)
             .setStamp(stamp)
-            .setBeganAt(clock.now())
+            .setBeganAt(beganAt)
             .setUntil(decidedBy(deadline))
             .build();
-    pinned = catalog.update(deadline, update -> pin(update, trial));
-    if (!pinned) {
-      catalog
-          .view()
-          .rows(TRIALS, opposite)
-          .forEach((other, its) -> revokeIfSilent(other, its, deadline));
+    Pinning pinning = catalog.update(deadline, update -> pin(update, trial));
+    pinned = pinning == Pinning.MADE;
+    if (pinning == Pinning.BUSY) {
+      for (String rivals : source.getMirror() ? List.of(opposite) : List.of(opposite, key)) {
+        catalog
+            .view()
+            .rows(TRIALS, rivals)
+            .forEach((other, its) -> revokeIfSilent(other, its, deadline));
+      }
     }
-    return pinned;
+    return pinning != Pinning.BUSY;
   }
 
   private long decidedBy(Deadline deadline) {
@@ -232,17 +245,22 @@ final class SourcePin {
     }
   }
 
-  /** False once a merge in the opposite direction has given up waiting for this one. */
+  /** False once another merge has given up waiting for this one. */
   boolean stands(CatalogView catalog) {
     Trial trial = catalog.get(TRIALS, key);
-    return !pinned || source.getMirror() || (trial != null && !trial.getRevoked());
+    return !pinned || source.getMirror() || (trial != null && !trial.getRevoked() && !isAnothers(trial));
+  }
+
+  /** A later merge of the same named snapshot has the same key. */
+  private boolean isAnothers(@Nullable Trial trial) {
+    return trial != null && trial.getBeganAt() != beganAt;
   }
 
   /** The node's catalog must have been refreshed since the merge read its {@link MergeReceipts}. */
   void requireStanding() {
     requireNoRevival(catalog.view());
     if (!stands(catalog.view())) {
-      throw UNAVAILABLE.because("a merge in the opposite direction has gone first; try again");
+      throw UNAVAILABLE.because("another merge of the two branches has gone first; try again");
     }
   }
 
@@ -253,19 +271,21 @@ final class SourcePin {
     }
   }
 
-  private boolean pin(Catalog.Update update, Trial trial) {
+  private Pinning pin(Catalog.Update update, Trial trial) {
     if (!new Retained(update).holds(Snapshots.branch(update, source.getId()), trial.getStamp())) {
       throw UNAVAILABLE.because("the merge took longer than retention to begin; try again");
     }
     // Of two merges that shared a pin, the one that found nothing to do would release it.
-    boolean taken = update.get(CatalogTable.PINS, key) != null;
-    if ((taken && !source.getMirror())
+    boolean taken = update.get(CatalogTable.PINS, key) != null && !source.getMirror();
+    if ((taken && update.get(TRIALS, key) != null)
         || !oppositeEndedBefore.containsAll(update.rows(CatalogTable.PINS, opposite).keySet())) {
-      return false;
+      return Pinning.BUSY;
+    } else if (taken) {
+      return Pinning.PRESENT;
     }
     update.put(CatalogTable.PINS, key, Pins.of(source.getId(), trial.getStamp()));
     update.put(TRIALS, key, trial);
-    return true;
+    return Pinning.MADE;
   }
 
   /** Keeps a snapshot that is not pinned for a little longer. */
@@ -289,10 +309,13 @@ final class SourcePin {
     if (!pinned || (mergedAt == 0 && source.getMirror())) {
       return;
     }
-    router
-        .lane()
-        .start(() -> catalog.change(deadline, update -> release(update, key, mergedAt)))
-        .settle();
+    Consumer<Catalog.Update> release =
+        update -> {
+          if (mergedAt != 0 || !isAnothers(update.get(TRIALS, key))) {
+            release(update, key, mergedAt);
+          }
+        };
+    router.lane().start(() -> catalog.change(deadline, release)).settle();
   }
 
   private static void release(Catalog.Update update, String key, long mergedAt) {

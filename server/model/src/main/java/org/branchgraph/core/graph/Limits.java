@@ -41,6 +41,9 @@ public final class Limits {
 
   private static final int MESSAGE_BYTES_MAX = 4096;
 
+  /** What follows it in a stored message says what a merge brought, so no user may write it. */
+  public static final String MERGE_MARK = "\036merge ";
+
   private Limits() {}
 
   public static void checkId(String id) {
@@ -67,6 +70,8 @@ public final class Limits {
     if (Utf8.encodedLength(message) > MESSAGE_BYTES_MAX
         && Utf8.encodedLength(ImportMarks.read(message).getMessage()) > MESSAGE_BYTES_MAX) {
       throw INVALID_ARGUMENT.because("a commit's message may have 4,096 bytes; shorten it");
+    } else if (message.contains(MERGE_MARK)) {
+      throw INVALID_ARGUMENT.because("a commit's message may not hold U+001E followed by 'merge '");
     }
     return message;
   }

@@ -1,5 +1,6 @@
 package org.branchgraph.core.shard.state;
 
+import org.branchgraph.core.graph.Limits;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -155,6 +156,7 @@ public record CommitIndex(Store store, MetaKeys keys) {
             && stamp >= first
             && stamp <= last
             && (stamps.isEmpty() || stamps.contains(stamp))
+            && !isOfKnownAuthor(record, i)
             && (query.getAuthorsCount() == 0
                 || query.getAuthorsList().contains(record.getAuthors(i)))) {
           // What comes in several pieces may be of any size.
@@ -167,6 +169,11 @@ public record CommitIndex(Store store, MetaKeys keys) {
           }
         }
       }
+    }
+
+    private boolean isOfKnownAuthor(JournalRecord record, int place) {
+      return query.getKnownAuthorsList().contains(record.getAuthors(place))
+          && !record.getMessagesOrDefault(place, "").contains(Limits.MERGE_MARK);
     }
 
     private IndexedCommit commit(JournalRecord record, int place) {

@@ -233,7 +233,7 @@ public final class ChunkFormat {
     ByteString key = record.getKey();
     int texts = Keys.countTexts(key);
     if (texts < 0
-        || !(Keys.part(key).isData() || Keys.part(key) == Part.CONDEMNED || Markers.isMarker(key))
+        || !(Keys.part(key).isData() || Keys.part(key) == Part.CONDEMNED || Markers.travels(key))
         || !isCanonical(key)
         || (remains && !Keys.part(key).isData())) {
       return false;

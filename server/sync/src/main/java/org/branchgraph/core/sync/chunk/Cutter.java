@@ -133,15 +133,15 @@ public final class Cutter {
     return new Cut(Spans.between(span.getFrom(), taken.end()), cargo.build());
   }
 
-  /** Merges on the copy need markers, but no receipts. */
+  /** Merges on the copy need markers, and its log their notes, but no receipts. */
   private static List<VersionTrail> withoutLocal(List<VersionTrail> trails) {
     return trails.stream()
-        .filter(trail -> Keys.part(trail.key()) != Part.MERGED || Markers.isMarker(trail.key()))
+        .filter(trail -> Keys.part(trail.key()) != Part.MERGED || Markers.travels(trail.key()))
         .toList();
   }
 
   private Version withGlobalName(Version record) {
-    if (Keys.part(record.getKey()) != Part.MERGED || !record.hasValue()) {
+    if (!Markers.isMarker(record.getKey()) || !record.hasValue()) {
       return record;
     }
     Descents descents = new Descents(catalog.view());

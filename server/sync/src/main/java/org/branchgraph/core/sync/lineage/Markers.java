@@ -1,5 +1,6 @@
 package org.branchgraph.core.sync.lineage;
 
+import org.branchgraph.core.commits.MergeNotes;
 import com.google.protobuf.ByteString;
 import java.util.Locale;
 import org.branchgraph.api.GlobalSnapshot;
@@ -53,6 +54,11 @@ public final class Markers {
   }
 
   public static boolean isMarker(ByteString key) {
+    return travels(key) && !MergeNotes.isNote(key);
+  }
+
+  /** Whether it is a marker or a merge's note. */
+  public static boolean travels(ByteString key) {
     return Keys.part(key) == Part.MERGED
         && Keys.countTexts(key) == 1
         && Keys.entity(key).equals(Keys.ROOT);
