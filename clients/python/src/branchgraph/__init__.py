@@ -38,6 +38,7 @@ from branchgraph._errors import (
 )
 from branchgraph._log import Commit
 from branchgraph._query import Result
+from branchgraph._rules import Rule, Violation
 from branchgraph._transaction import Transaction
 from branchgraph._values import Entity, Link, Value
 
@@ -71,10 +72,12 @@ __all__ = [
     "Result",
     "Revision",
     "Row",
+    "Rule",
     "StillLinked",
     "Transaction",
     "Unavailable",
     "Usage",
     "Value",
+    "Violation",
     "connect",
 ]

@@ -7,7 +7,7 @@ from datetime import datetime, timedelta, timezone
 from time import monotonic
 from typing import Any, Literal, Protocol, TypeVar
 
-from branchgraph import _bulk, _changes, _compare, _labels, _log, _query, _values
+from branchgraph import _bulk, _changes, _compare, _labels, _log, _query, _rules, _values
 from branchgraph._compare import Digest, EntityChange, LinkChange, MergeResult, Revision
 from branchgraph._conversation import Conversation, Route
 from branchgraph._errors import (
@@ -26,6 +26,7 @@ from branchgraph._labels import Labels
 from branchgraph._log import Commit
 from branchgraph._nodes import Nodes, backoff
 from branchgraph._query import Parameters, Result
+from branchgraph._rules import Rule, Violation
 from branchgraph._transaction import Transaction
 from branchgraph._values import text
 from branchgraph.v1 import branches_pb2 as pb
@@ -34,6 +35,7 @@ from branchgraph.v1.commits_pb2 import CommitInfo, LogRequest
 from branchgraph.v1.compare_pb2 import Snapshot
 from branchgraph.v1.frames_pb2 import Frame
 from branchgraph.v1.merge_pb2 import CommitRange, MergeRequest
+from branchgraph.v1.rules_pb2 import ChangeRuleRequest, RuleList, Violations
 from branchgraph.v1.settings_pb2 import SetRetentionRequest
 from branchgraph.v1.transactions_pb2 import Begin, Request
 
@@ -349,6 +351,37 @@ class Branch:
         users = pb.AlterBranchRequest.Writers(users=_values.texts("the writers", writers))
         request = pb.AlterBranchRequest(name=self._ref, writers=users)
         _changes.make(self._nodes, "Branches/AlterBranch", request, pb.BranchInfo)
+
+    def create_rule(
+        self,
+        name: str,
+        *,
+        acyclic: str | None = None,
+        unique: tuple[str, str] | None = None,
+        query: str | None = None,
+    ) -> None:
+        """For admins: refuses merges and picks into this branch that add a violation.
+
+        That is a cycle of links of the type `acyclic`, two entities of a type with one value of a
+        prop, or a row of the query. Other commits are not checked.
+        """
+        rule = _rules.encode(Rule(name, acyclic, unique, query))
+        request = ChangeRuleRequest(branch=self._ref, create=rule)
+        _changes.make(self._nodes, "BranchRules/ChangeRule", request, Accepted)
+
+    def drop_rule(self, name: str) -> None:
+        request = ChangeRuleRequest(branch=self._ref, drop=text("a rule's name", name))
+        _changes.make(self._nodes, "BranchRules/ChangeRule", request, Accepted)
+
+    def rules(self) -> list[Rule]:
+        listing = self._nodes.call("BranchRules/ListRules", pb.BranchName(name=self._ref), RuleList)
+        return [_rules.decode(rule) for rule in listing.rules]
+
+    def check_rules(self, *, timeout: float = 600) -> list[Violation]:
+        """What breaks the rules now, up to 100 for each. It may read all of the branch."""
+        branch, timeout = pb.BranchName(name=self._ref), _values.seconds("timeout", timeout)
+        found = self._nodes.call("BranchRules/CheckRules", branch, Violations, timeout)
+        return [Violation(each.rule, each.id or None, each.example) for each in found.violations]
 
     def tag(self, name: str, at: When | None = None) -> int:
         """Keeps a state readable under a name, beyond retention, and returns its stamp."""

@@ -99,13 +99,15 @@ class MergeResult:
 
 
 class MergeConflict(Error):
-    """Both sides changed the same thing, so nothing was merged. `result` lists the conflicts."""
+    """Both sides changed one thing, or a rule would break. `result` lists the conflicts."""
 
     def __init__(self, result: MergeResult) -> None:
         super().__init__(result)
         self.result = result
 
     def __str__(self) -> str:
+        if (first := self.result.conflicts[0])["kind"] == "rule":
+            return f"the result does not pass the rule {first['name']!r}: {first['source']}"
         return (
             f"{self.result.conflict_count} conflicts, the first being {self.result.conflicts[0]};"
             " settle them, or pass prefer='source' or 'target'"

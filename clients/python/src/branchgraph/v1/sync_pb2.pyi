@@ -1,5 +1,6 @@
 from branchgraph.v1 import changes_pb2 as _changes_pb2
 from branchgraph.v1 import compare_pb2 as _compare_pb2
+from branchgraph.v1 import rules_pb2 as _rules_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
 from google.protobuf import descriptor as _descriptor
@@ -245,7 +246,7 @@ class Manifest(_message.Message):
         pin: Manifest.Pin
         def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., pin: _Optional[_Union[Manifest.Pin, _Mapping]] = ...) -> None: ...
     class Entry(_message.Message):
-        __slots__ = ["bases", "branch", "earlier_tags", "expires_at", "fork_point_is_own", "keeps_remains", "labels", "mirror_of", "name", "origin", "owner", "parent", "parents_heir", "picked_until", "pins", "rebased_at", "retention", "stamp", "writers"]
+        __slots__ = ["bases", "branch", "earlier_tags", "expires_at", "fork_point_is_own", "keeps_remains", "labels", "mirror_of", "name", "origin", "owner", "parent", "parents_heir", "picked_until", "pins", "rebased_at", "retention", "rules", "stamp", "writers"]
         class LabelsEntry(_message.Message):
             __slots__ = ["key", "value"]
             KEY_FIELD_NUMBER: _ClassVar[int]
@@ -270,6 +271,7 @@ class Manifest(_message.Message):
         PINS_FIELD_NUMBER: _ClassVar[int]
         REBASED_AT_FIELD_NUMBER: _ClassVar[int]
         RETENTION_FIELD_NUMBER: _ClassVar[int]
+        RULES_FIELD_NUMBER: _ClassVar[int]
         STAMP_FIELD_NUMBER: _ClassVar[int]
         WRITERS_FIELD_NUMBER: _ClassVar[int]
         bases: _containers.RepeatedCompositeFieldContainer[Manifest.Base]
@@ -289,9 +291,10 @@ class Manifest(_message.Message):
         pins: _containers.RepeatedCompositeFieldContainer[Manifest.Pin]
         rebased_at: int
         retention: int
+        rules: _containers.RepeatedCompositeFieldContainer[_rules_pb2.Rule]
         stamp: int
         writers: _containers.RepeatedScalarFieldContainer[str]
-        def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ..., writers: _Optional[_Iterable[str]] = ..., expires_at: _Optional[int] = ..., pins: _Optional[_Iterable[_Union[Manifest.Pin, _Mapping]]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., origin: _Optional[str] = ..., mirror_of: _Optional[_Union[SourceBranch, _Mapping]] = ..., owner: _Optional[str] = ..., earlier_tags: _Optional[_Iterable[_Union[Manifest.EarlierTag, _Mapping]]] = ..., rebased_at: _Optional[int] = ..., retention: _Optional[int] = ..., keeps_remains: bool = ..., parent: _Optional[_Union[SourceBranch, _Mapping]] = ..., parents_heir: _Optional[_Union[SourceBranch, _Mapping]] = ..., fork_point_is_own: bool = ..., picked_until: _Optional[int] = ..., labels: _Optional[_Mapping[str, str]] = ...) -> None: ...
+        def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ..., writers: _Optional[_Iterable[str]] = ..., expires_at: _Optional[int] = ..., pins: _Optional[_Iterable[_Union[Manifest.Pin, _Mapping]]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., origin: _Optional[str] = ..., mirror_of: _Optional[_Union[SourceBranch, _Mapping]] = ..., owner: _Optional[str] = ..., earlier_tags: _Optional[_Iterable[_Union[Manifest.EarlierTag, _Mapping]]] = ..., rebased_at: _Optional[int] = ..., retention: _Optional[int] = ..., keeps_remains: bool = ..., parent: _Optional[_Union[SourceBranch, _Mapping]] = ..., parents_heir: _Optional[_Union[SourceBranch, _Mapping]] = ..., fork_point_is_own: bool = ..., picked_until: _Optional[int] = ..., labels: _Optional[_Mapping[str, str]] = ..., rules: _Optional[_Iterable[_Union[_rules_pb2.Rule, _Mapping]]] = ...) -> None: ...
     class InheritedUntilEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]

@@ -1,5 +1,9 @@
 package org.branchgraph.client;
 
+import org.branchgraph.api.BranchRulesGrpc;
+import org.branchgraph.api.ChangeRuleRequest;
+import org.branchgraph.api.Violations;
+import org.branchgraph.api.Rule;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -258,8 +262,7 @@ public final class Branch {
 
   /** The branch's labels as they are now, by name. */
   public SortedMap<String, String> labels() {
-    var branch = BranchName.newBuilder().setName(ref()).build();
-    return new TreeMap<>(database.call(BranchesGrpc.getGetLabelsMethod(), branch).getLabelsMap());
+    return new TreeMap<>(database.call(BranchesGrpc.getGetLabelsMethod(), named()).getLabelsMap());
   }
 
   /** For its owner or an admin. Null removes a label, and those that are not named stay. */
@@ -300,6 +303,28 @@ public final class Branch {
     alter(AlterBranchRequest.newBuilder().setWriters(users));
   }
 
+  /** For an admin: from now on, a merge or pick that adds a violation of the rule is refused. */
+  public void createRule(Rule rule) {
+    var request = ChangeRuleRequest.newBuilder().setBranch(ref()).setCreate(rule);
+    database.call(BranchRulesGrpc.getChangeRuleMethod(), request.build());
+  }
+
+  /** For an admin. */
+  public void dropRule(String name) {
+    var request = ChangeRuleRequest.newBuilder().setBranch(ref());
+    request.setDrop(Values.text("a rule's name", name));
+    database.call(BranchRulesGrpc.getChangeRuleMethod(), request.build());
+  }
+
+  public List<Rule> rules() {
+    return database.call(BranchRulesGrpc.getListRulesMethod(), named()).getRulesList();
+  }
+
+  /** What breaks the rules now. It may read all of the branch. */
+  public Violations checkRules(Duration timeout) {
+    return database.call(BranchRulesGrpc.getCheckRulesMethod(), named(), timeout);
+  }
+
   /** Keeps the present state readable under a name, beyond retention, and returns its stamp. */
   public long tag(String name) {
     return database.call(BranchesGrpc.getCreateTagMethod(), tagNamed(name).build()).getStamp();
@@ -315,9 +340,8 @@ public final class Branch {
 
   /** The stamps of this branch's tags, by name. */
   public Map<String, Long> tags() {
-    var branch = BranchName.newBuilder().setName(ref()).build();
     Map<String, Long> tags = new LinkedHashMap<>();
-    for (Tag tag : database.call(BranchesGrpc.getListTagsMethod(), branch).getTagsList()) {
+    for (Tag tag : database.call(BranchesGrpc.getListTagsMethod(), named()).getTagsList()) {
       tags.put(tag.getName(), tag.getStamp());
     }
     return tags;
@@ -499,6 +523,10 @@ public final class Branch {
   @Override
   public String toString() {
     return name();
+  }
+
+  private BranchName named() {
+    return BranchName.newBuilder().setName(ref()).build();
   }
 
   private CommitLog commits() {

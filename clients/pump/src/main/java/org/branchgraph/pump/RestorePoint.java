@@ -175,6 +175,7 @@ final class RestorePoint {
             .clearStamp()
             .clearWriters()
             .clearLabels()
+            .clearRules()
             .clearExpiresAt()
             .clearPins()
             .clearEarlierTags();

@@ -40,11 +40,18 @@ record MergeReport(
   }
 
   boolean isStopped(MergeOptions options) {
-    return conflictCount > 0 && options.prefer == null;
+    return conflictCount > 0 && (options.prefer == null || breaksRule());
+  }
+
+  private boolean breaksRule() {
+    return conflicts.stream().anyMatch(each -> each.kind().equals("rule"));
   }
 
   private String summary(String target, MergeOptions options) {
-    if (isStopped(options)) {
+    if (breaksRule()) {
+      return "Nothing was changed, since the result would not pass the rules of %s; mend the source."
+          .formatted(target);
+    } else if (isStopped(options)) {
       return "Conflicts: %s. Nothing was changed; settle them, or pass --prefer source|target."
           .formatted(conflictCount);
     }

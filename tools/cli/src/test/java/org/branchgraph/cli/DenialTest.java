@@ -73,14 +73,14 @@ class DenialTest {
   private static final Map<TokenRole, String> CALLS_BY_LEAST_ROLE =
       Map.of(
           READER,
-          "FindBases GetLabels GetBranch ListBranches ListTags FindStamp Snapshots Diff Digest CheckGraph CheckReplicas"
+          "ListRules CheckRules FindBases GetLabels GetBranch ListBranches ListTags FindStamp Snapshots Diff Digest CheckGraph CheckReplicas"
               + " History Table GetStatus GetCollection CutChunks GetSyncProgress ListPartners"
               + " BeginChange ListUsage Match Log GetCommit ListActivity Cancel GetUsage",
           WRITER,
           "Fork ForkWithLabels SetLabels DeleteBranches DeleteBranch UndeleteBranch AlterBranch CreateTag DeleteTag Merge RunPass Plan"
               + " Release ResolveChange SendChunks ChangeIndex Prepare BeginLoad AddRows EndLoad",
           ADMIN,
-          "CreateToken ListTokens RevokeToken RetireNode SplitShard MoveReplica Restore ForgetPartner"
+          "ChangeRule CreateToken ListTokens RevokeToken RetireNode SplitShard MoveReplica Restore ForgetPartner"
               + " PurgeBranch DeclareLost ReviveShards AcceptBranches FetchChunks SetQuota ListQuotas SetRetention FinishUpgrade",
           PARTNER,
           "GetHoldings ApplyChunks Spread Settle Prune MirrorSnapshots MirrorDigest");

@@ -1,5 +1,8 @@
 package org.branchgraph.core.node;
 
+import org.branchgraph.core.merge.rules.RuleApi;
+import org.branchgraph.core.merge.rules.RuleChecker;
+import org.branchgraph.core.query.StoredQueries;
 import org.branchgraph.core.access.TokenApi;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.branch.BranchApi;
@@ -104,6 +107,7 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
         membership.vitals()::noteSyncSent);
     replicas.checkLoadsWith(new StrayLoads(catalog, gateway.lane())::check);
     new LoadApi(catalog, clock, router, views, heap).register(api);
+    new RuleApi(catalog, clock, views, rules(), StoredQueries::requireReading).register(api);
     new MergeApi(rpc, catalog, clock, views, heap, merges(), gateway.sessions().tabs())
         .register(api);
   }
@@ -133,6 +137,11 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
         gateway.views(),
         gateway.reader(),
         gateway.heap(),
-        gateway.transactions());
+        gateway.transactions(),
+        rules());
+  }
+
+  private RuleChecker rules() {
+    return new RuleChecker(gateway.transactions(), gateway.queries(), gateway.heap());
   }
 }

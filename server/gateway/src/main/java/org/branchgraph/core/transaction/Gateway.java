@@ -44,6 +44,7 @@ public final class Gateway {
   private final ViewReader reader;
   private final Transactions transactions;
   private final Sessions sessions;
+  private final QueryEngine.Factory queries;
 
   public Gateway(
       Rpc rpc,
@@ -59,6 +60,7 @@ public final class Gateway {
     this.catalog = catalog;
     this.clock = clock;
     this.router = router;
+    this.queries = queries;
 
     MirrorChecks mirrors = new MirrorChecks(rpc, router, catalog, clock);
     reader = new ViewReader(rpc, router, catalog, cache, heap, mirrors);
@@ -142,6 +144,10 @@ public final class Gateway {
 
   public Transactions transactions() {
     return transactions;
+  }
+
+  public QueryEngine.Factory queries() {
+    return queries;
   }
 
   public Sessions sessions() {

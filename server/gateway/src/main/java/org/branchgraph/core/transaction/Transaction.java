@@ -79,6 +79,7 @@ public final class Transaction extends Bag.Member {
   private @Nullable Rescues rescues;
 
   private @Nullable Preview preview;
+  private @Nullable Overlay overlay;
   private @Nullable CommitPlanner commits;
   private int stepsSeen = Integer.MAX_VALUE;
   private int spansRead;
@@ -181,7 +182,7 @@ public final class Transaction extends Bag.Member {
   public List<Page> withEdits(List<Span> spans, List<Page> pages) {
 
     if (steps.isEmpty()) {
-      return pages;
+      return overlay == null ? pages : overlay.over(spans, pages);
     }
     WriteSet writes = preview().writesOf(steps);
     List<Page> edited = new ArrayList<>(pages.size());
@@ -206,6 +207,11 @@ public final class Transaction extends Bag.Member {
       preview.close();
       preview = null;
     }
+  }
+
+  /** Only for a transaction at a stamp, which has no edits. */
+  public void show(Overlay records) {
+    overlay = records;
   }
 
   /** Spares its reads the collector's flags. Call it before the first. */
@@ -354,7 +360,7 @@ public final class Transaction extends Bag.Member {
 
   /** Whether reads show the snapshot with nothing added. */
   public boolean isPlain() {
-    return steps.isEmpty();
+    return steps.isEmpty() && overlay == null;
   }
 
   /** The snapshot, if it is a weak one and reads show it with nothing added. */
@@ -378,7 +384,7 @@ public final class Transaction extends Bag.Member {
    */
   public <T> Optional<T> search(PropSearch search, Function<View, Optional<T>> ask) {
     View view = wholeView();
-    if (isAheadOfCut()) {
+    if (isAheadOfCut() || (overlay != null && overlay.all() == null)) {
       return Optional.empty();
     } else if (snapshot instanceof StrongSnapshot strong) {
       strong.noteSearch(search);
@@ -441,6 +447,9 @@ public final class Transaction extends Bag.Member {
 
   /** The entities that its edits name. Null if it has more than so many edits. */
   public @Nullable List<String> editedEntities(int editsMax) {
+    if (overlay != null) {
+      return overlay.entities(editsMax);
+    }
     return steps.size() > editsMax
         ? null
         : steps.stream().flatMap(Rescues::namedBy).distinct().toList();
@@ -448,7 +457,7 @@ public final class Transaction extends Bag.Member {
 
   /** Whether its edits leave all entities and links in place. */
   public boolean editsOnlyProps() {
-    return steps.stream()
+    return (overlay == null || overlay.hasOnlyProps()) && steps.stream()
         .allMatch(
             step ->
                 step instanceof WritePlan.UserEdit(Edit edit) && (edit.hasSet() || edit.hasAdd()));
@@ -470,7 +479,7 @@ public final class Transaction extends Bag.Member {
     }
     Iterables.partition(operands, BatchReader.SPANS_MAX).forEach(some -> read(some, 0, false));
     return steps.isEmpty()
-        ? Pages.EMPTY
+        ? overlay == null ? Pages.EMPTY : overlay.live()
         : preview().writesOf(steps).over(Spans.all(), Pages.EMPTY, stepsSeen);
   }
 

@@ -28,7 +28,7 @@ public final class BranchNames {
   }
 
   /** The live branch with this name. */
-  static Branch require(CatalogView view, String name) {
+  public static Branch require(CatalogView view, String name) {
     Branch branch = view.branchNamed(name);
     if (branch == null) {
       throw NoBranch.named(name);

@@ -147,7 +147,7 @@ final class Landing {
   }
 
   /** Commits the spool to the frozen target, at a stamp that no reader has reached. */
-  void commit(Caller caller, SourcePin source, MergeResult result, long settledAt) {
+  void commit(Caller caller, SourcePin source, RuleGuard rules, MergeResult result, long settledAt) {
     seal();
     long stamp = latest();
     driver.change(
@@ -157,6 +157,7 @@ final class Landing {
             throw NoBranch.anyMore();
           }
           source.requireNoRevival(update);
+          rules.requireUnchanged(update, target);
           Revoked.guardAgainst(update, caller.token());
           caller.requireWriterOf(branch);
           update.put(branch.toBuilder().setReadableUntil(stamp - 1));

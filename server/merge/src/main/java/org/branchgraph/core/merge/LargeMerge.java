@@ -52,6 +52,7 @@ final class LargeMerge {
   private static final int OPEN_ATTEMPTS = 2;
 
   private static final int CATCH_UPS_MAX = 5;
+  private static final long RULES_MILLIS = 120_000;
   private static final long CAUGHT_UP = 200 * Stamps.MILLISECOND;
 
   private final JobLease driver;
@@ -64,6 +65,7 @@ final class LargeMerge {
   private final ViewReader reader;
   private final Transactions transactions;
   private final Merge.Factory merges;
+  private final RuleGuard rules;
   private final MergeRequest request;
   private final SourcePin source;
   private final Landing landing;
@@ -82,6 +84,7 @@ final class LargeMerge {
       ViewReader reader,
       Transactions transactions,
       Merge.Factory merges,
+      RuleGuard rules,
       Landing landing,
       JobLease driver,
       Caller caller,
@@ -99,6 +102,7 @@ final class LargeMerge {
     this.reader = reader;
     this.transactions = transactions;
     this.merges = merges;
+    this.rules = rules;
     this.landing = landing;
   }
 
@@ -181,8 +185,14 @@ final class LargeMerge {
     lastSpool = spool;
     MergeResult result =
         readingTarget(() -> merge.decide(() -> target, FIBERS, whileWanted(merge, spool)));
-    if (!merge.writes()) {
-      MergeResult ending = merge.isWanted() ? result.toBuilder().setStamp(checked).build() : result;
+    int into = driver.job().getTarget();
+    MergeResult refusal =
+        rules.refusal(merge, result, spool, into, () -> checked, rpc.lane().deadline(RULES_MILLIS));
+    if (refusal != null || !merge.writes()) {
+      MergeResult ending =
+          refusal != null
+              ? refusal
+              : merge.isWanted() ? result.toBuilder().setStamp(checked).build() : result;
       driver.change(
           (update, job) -> {
             source.requireNoRevival(update);
@@ -210,7 +220,7 @@ final class LargeMerge {
       spool.replace(List.of(receipt));
     }
     stageIfPossible(() -> landing.stageLast(receipt));
-    landing.commit(caller, source, restated, spool.settledAt());
+    landing.commit(caller, source, rules, restated, spool.settledAt());
     return merge;
   }
 

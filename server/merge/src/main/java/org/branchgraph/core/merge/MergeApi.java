@@ -333,9 +333,7 @@ public final class MergeApi {
   }
 
   private static boolean isStopped(MergeRequest request, MergeResult result) {
-    return !request.getDryRun()
-        && request.getPrefer() == MergeRequest.Side.NEITHER
-        && result.getConflictCount() > 0;
+    return !request.getDryRun() && result.getStamp() == 0 && result.getConflictCount() > 0;
   }
 
   /**

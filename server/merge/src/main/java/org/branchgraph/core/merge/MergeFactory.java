@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import org.branchgraph.core.merge.rules.RuleChecker;
 import org.branchgraph.api.MergeBases;
 import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.compare.Selector;
@@ -38,6 +39,7 @@ public final class MergeFactory {
   private final ViewReader reader;
   private final HeapBudget heap;
   private final Transactions transactions;
+  private final RuleChecker rules;
 
   public MergeFactory(
       Rpc rpc,
@@ -47,7 +49,9 @@ public final class MergeFactory {
       Views views,
       ViewReader reader,
       HeapBudget heap,
-      Transactions transactions) {
+      Transactions transactions,
+      RuleChecker rules) {
+    this.rules = rules;
     this.rpc = rpc;
     this.catalog = catalog;
     this.clock = clock;
@@ -151,7 +155,7 @@ public final class MergeFactory {
 
   SmallMerge small(MergeRequest request, SourcePin source, Deadline deadline) {
     return new SmallMerge(
-        rpc.lane(), catalog, heap, transactions, merges(), request, source, deadline);
+        rpc.lane(), catalog, heap, transactions, merges(), guard(request), request, source, deadline);
   }
 
   LargeMerge large(JobLease driver, Caller caller, MergeRequest request, SourcePin source) {
@@ -164,11 +168,16 @@ public final class MergeFactory {
         reader,
         transactions,
         merges(),
+        guard(request),
         landing(driver, SmallMerge.recordsMax(request)),
         driver,
         caller,
         request,
         source);
+  }
+
+  private RuleGuard guard(MergeRequest request) {
+    return new RuleGuard(catalog, views, rules, request);
   }
 
   private Merge.Factory merges() {

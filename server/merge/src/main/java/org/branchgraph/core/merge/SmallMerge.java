@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import org.branchgraph.core.merge.rules.RuleChecker;
 import org.branchgraph.core.commits.MergeNotes;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
@@ -45,6 +46,7 @@ final class SmallMerge implements Outcome {
   private final HeapBudget heap;
   private final Transactions transactions;
   private final Merge.Factory merges;
+  private final RuleGuard rules;
   private final MergeRequest request;
   private final SourcePin source;
   private final Deadline deadline;
@@ -62,6 +64,7 @@ final class SmallMerge implements Outcome {
       HeapBudget heap,
       Transactions transactions,
       Merge.Factory merges,
+      RuleGuard rules,
       MergeRequest request,
       SourcePin source,
       Deadline deadline) {
@@ -70,6 +73,7 @@ final class SmallMerge implements Outcome {
     this.heap = heap;
     this.transactions = transactions;
     this.merges = merges;
+    this.rules = rules;
     this.request = request;
     this.source = source;
     this.deadline = deadline;
@@ -116,6 +120,13 @@ final class SmallMerge implements Outcome {
     // commits above that stamp would pass for changes of the source.
     MergeResult result =
         merge.decide(() -> Snapshots.view(catalog.view(), tx.branch(), Long.MAX_VALUE), 1, this);
+    if (rules.refusal(merge, result, this, tx, patience) instanceof MergeResult refusal) {
+      if (RuleChecker.isOutOfTime(patience)) {
+        expectLongSearch();
+      }
+      source.release(0, deadline);
+      return refusal;
+    }
     wasEmpty = merge.isWanted() && !merge.writes();
     if (merge.writes()) {
       MergeNotes.record(request.getMessage(), caller.user(), request.getRequestId())

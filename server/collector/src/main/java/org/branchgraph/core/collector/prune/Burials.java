@@ -1,5 +1,6 @@
 package org.branchgraph.core.collector.prune;
 
+import org.branchgraph.core.catalog.MergeRules;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -85,6 +86,7 @@ public final class Burials {
             RecordedSweeps.forget(update, layer);
             Picked.forget(update, layer);
             Labels.forget(update, layer);
+            MergeRules.forget(update, layer);
             if (Pins.forgottenUntil(update, layer) != 0) {
               update.remove(Pins.FORGOTTEN, Integer.toString(layer));
             }

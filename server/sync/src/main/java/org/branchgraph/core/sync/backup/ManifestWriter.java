@@ -1,5 +1,6 @@
 package org.branchgraph.core.sync.backup;
 
+import org.branchgraph.core.catalog.MergeRules;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayDeque;
@@ -111,6 +112,7 @@ public final class ManifestWriter {
             .setOwner(branch.getOwner())
             .setRetention(Retention.own(catalog, branch.getId()))
             .addAllWriters(branch.getWritersList())
+            .addAllRules(MergeRules.of(catalog, branch.getId()))
             .setExpiresAt(ages.expiry(branch));
     if (branch.getParent() != 0 && ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog)) {
       addParent(entry, Snapshots.branch(catalog, branch.getParent()));

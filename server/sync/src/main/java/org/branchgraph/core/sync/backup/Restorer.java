@@ -1,5 +1,6 @@
 package org.branchgraph.core.sync.backup;
 
+import org.branchgraph.core.catalog.MergeRules;
 import static org.branchgraph.core.runtime.Failure.Kind.ALREADY_EXISTS;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
@@ -160,6 +161,7 @@ public record Restorer(
         if (entry.getLabelsCount() > 0) {
           Labels.copy(update, copy.layer(), entry.getLabelsMap());
         }
+        MergeRules.set(update, copy.layer(), entry.getRulesList());
         SyncPins.pinRestored(update, copy.layer(), copy.last());
         backup.pin(update, copy).forEach(tag -> restored.addLostTags(name + "@" + tag));
         restored

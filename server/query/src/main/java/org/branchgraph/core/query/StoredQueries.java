@@ -1,0 +1,40 @@
+package org.branchgraph.core.query;
+
+import java.util.Set;
+import org.branchgraph.core.query.parse.QueryParser;
+import org.branchgraph.core.query.resolve.QueryResolver;
+import org.branchgraph.core.query.check.QueryChecker;
+import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.runtime.Deadline;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import org.branchgraph.core.query.syntax.Statement;
+
+/** Checks a query that is stored now and run later. */
+public final class StoredQueries {
+  private StoredQueries() {}
+
+  /** Refuses any but a sound one that only reads, and has no parameters. Waits. */
+  public static void requireReading(String text, Deadline deadline) {
+    String problem =
+        deadline.lane().offload(() -> problemOf(text)).await(deadline, "the query to be checked");
+    if (!problem.isEmpty()) {
+      throw INVALID_ARGUMENT.because(problem);
+    }
+  }
+
+  private static String problemOf(String text) {
+    try {
+      if (!(QueryParser.parse(text) instanceof Statement statement)
+          || statement.mode() != Statement.Mode.RUN
+          || statement.query().writes()) {
+        return "the query must only read, and return what breaks the rule";
+      }
+      new QueryChecker(Set.of()).check(QueryResolver.resolve(statement.query()));
+      return "";
+    } catch (QueryError error) {
+      return error.toProblem().getMessage();
+    } catch (StackOverflowError tooDeep) {
+      return "the query is nested too deeply";
+    }
+  }
+}
