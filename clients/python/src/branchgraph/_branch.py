@@ -428,7 +428,9 @@ class Branch:
         """
         only = _compare.selection(types, props)
         after = self._other(other)._snapshot(other_at)
-        return self._keeping_open(_compare.diff(self._nodes, self._snapshot(at), after, only, from_base))
+        return self._keeping_open(
+            _compare.diff(self._nodes, self._snapshot(at), after, only, from_base)
+        )
 
     def merge_into(
         self,

@@ -108,7 +108,16 @@ class Log(NamedTuple):
 
 def _commit(info: pb.CommitInfo, read_changes: Callable[[pb.CommitInfo], Changes]) -> Commit:
     time = _EPOCH + timedelta(microseconds=info.unix_micros)
-    return Commit(info.stamp, time, info.author or None, info.message, partial(read_changes, info), info.merged_from or None, list(info.merged_authors), info.merged_authors_partial)
+    return Commit(
+        info.stamp,
+        time,
+        info.author or None,
+        info.message,
+        partial(read_changes, info),
+        info.merged_from or None,
+        list(info.merged_authors),
+        info.merged_authors_partial,
+    )
 
 
 def changes_of(nodes: Nodes, branch: str, commit: pb.CommitInfo) -> Changes:

@@ -1,9 +1,5 @@
 package org.branchgraph.client;
 
-import org.branchgraph.api.BranchRulesGrpc;
-import org.branchgraph.api.ChangeRuleRequest;
-import org.branchgraph.api.Violations;
-import org.branchgraph.api.Rule;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -22,7 +18,9 @@ import org.branchgraph.api.Begin;
 import org.branchgraph.api.BeginChangeRequest;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchName;
+import org.branchgraph.api.BranchRulesGrpc;
 import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.ChangeRuleRequest;
 import org.branchgraph.api.ChangesGrpc;
 import org.branchgraph.api.CommitInfo;
 import org.branchgraph.api.CommitRange;
@@ -40,11 +38,13 @@ import org.branchgraph.api.PrepareState;
 import org.branchgraph.api.QueryBranch;
 import org.branchgraph.api.Revision;
 import org.branchgraph.api.Revisions;
+import org.branchgraph.api.Rule;
 import org.branchgraph.api.Selection;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.api.SnapshotsRequest;
 import org.branchgraph.api.Tag;
 import org.branchgraph.api.Ticket;
+import org.branchgraph.api.Violations;
 import org.branchgraph.pump.Inspector;
 import org.branchgraph.pump.Remote;
 import org.jspecify.annotations.Nullable;
@@ -408,7 +408,8 @@ public final class Branch {
 
   private MergeResult mergeInto(Branch target, String source, MergeRequest options) {
     database.requireSameCluster(target.database);
-    var request = MergeRequest.newBuilder().setMessage(message).mergeFrom(options).setSource(source);
+    var request =
+        MergeRequest.newBuilder().setMessage(message).mergeFrom(options).setSource(source);
     request.setRequestId(Database.newRequestId());
     return target.takeMerge(request.build(), progress -> {});
   }

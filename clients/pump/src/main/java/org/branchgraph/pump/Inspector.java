@@ -1,7 +1,5 @@
 package org.branchgraph.pump;
 
-import org.branchgraph.api.FindBasesRequest;
-import org.branchgraph.api.MergesGrpc;
 import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
 import java.nio.ByteBuffer;
@@ -24,6 +22,8 @@ import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.CompareGrpc;
 import org.branchgraph.api.DiffPage;
 import org.branchgraph.api.DigestPage;
+import org.branchgraph.api.FindBasesRequest;
+import org.branchgraph.api.MergesGrpc;
 import org.branchgraph.api.NamedSnapshot;
 import org.branchgraph.api.NodeStatus;
 import org.branchgraph.api.PageRequest;

@@ -1,27 +1,34 @@
 package org.branchgraph.cli;
 
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonInclude;
-import org.branchgraph.pump.Inspector;
-import org.branchgraph.api.Snapshot;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.branchgraph.api.NamedSnapshot;
+import org.branchgraph.api.Snapshot;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
+import org.branchgraph.pump.Inspector;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "diff", description = "Show what differs from one branch to another. A...B shows what a merge of B into A would be asked to bring.")
+@Command(
+    name = "diff",
+    description =
+        "Show what differs from one branch to another. A...B shows what a merge of B into A would be asked to bring.")
 final class DiffCommand extends BulkCommand {
   private static final String FROM_BASE = "...";
   private static final String SIDE = "A branch: NAME, or NAME@STAMP with a stamp, tag or time.";
 
   private record Side(String branch, long stamp) {}
 
-  private record Document(Side from, Side to, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long baseStamp, @JsonUnwrapped ChangeListing.Document changes) {}
+  private record Document(
+      Side from,
+      Side to,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long baseStamp,
+      @JsonUnwrapped ChangeListing.Document changes) {}
 
   @Parameters(index = "0", paramLabel = "A", description = SIDE)
   private String from;

@@ -1,6 +1,5 @@
 package org.branchgraph.cli;
 
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.google.common.base.Strings;
@@ -8,6 +7,7 @@ import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Locale;
 import org.branchgraph.api.CommitInfo;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +41,8 @@ record LogEntry(
 
   String line() {
     return Printable.line(
-            "%s  %s  %s  %s%s".formatted(stamp, time, author == null ? "-" : author, message, origin()))
+            "%s  %s  %s  %s%s"
+                .formatted(stamp, time, author == null ? "-" : author, message, origin()))
         .stripTrailing();
   }
 

@@ -50,7 +50,7 @@ public final class Main {
           // Working with graphs.
           BranchCommand.class,
           TagCommand.class,
-      RuleCommand.class,
+          RuleCommand.class,
           ResolveCommand.class,
           ImportCommand.class,
           ExportCommand.class,

@@ -1,9 +1,9 @@
 package org.branchgraph.cli;
 
-import org.branchgraph.client.Branch;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.branchgraph.api.MergeRequest;
+import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -12,7 +12,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "merge", description = "Merge a branch's changes into another, in one commit.")
 final class MergeCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "B", description = "The branch whose changes are taken, or B@WHEN for it as it was then.")
+  @Parameters(
+      paramLabel = "B",
+      description = "The branch whose changes are taken, or B@WHEN for it as it was then.")
   private String source;
 
   @Option(

@@ -1,20 +1,20 @@
 package org.branchgraph.cli;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.time.Duration;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import com.google.common.collect.Comparators;
-import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonInclude;
-import org.branchgraph.api.Violations;
-import picocli.CommandLine.ArgGroup;
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.branchgraph.api.Rule;
+import org.branchgraph.api.Violations;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** The {@code rule} commands. */
 @Command(

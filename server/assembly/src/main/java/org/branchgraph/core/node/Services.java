@@ -1,8 +1,5 @@
 package org.branchgraph.core.node;
 
-import org.branchgraph.core.merge.rules.RuleApi;
-import org.branchgraph.core.merge.rules.RuleChecker;
-import org.branchgraph.core.query.StoredQueries;
 import org.branchgraph.core.access.TokenApi;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.branch.BranchApi;
@@ -26,7 +23,10 @@ import org.branchgraph.core.image.Preparation;
 import org.branchgraph.core.merge.MergeApi;
 import org.branchgraph.core.merge.MergeFactory;
 import org.branchgraph.core.merge.MergeJanitor;
+import org.branchgraph.core.merge.rules.RuleApi;
+import org.branchgraph.core.merge.rules.RuleChecker;
 import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.query.StoredQueries;
 import org.branchgraph.core.query.index.IndexApi;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.HeapBudget;

@@ -1,20 +1,20 @@
 package org.branchgraph.core.transaction;
 
-import org.branchgraph.core.graph.Span;
-import org.branchgraph.core.graph.Version;
-import org.branchgraph.core.graph.Pages;
 import com.google.common.collect.Streams;
-import org.branchgraph.core.graph.Keys;
 import com.google.protobuf.ByteString;
-import org.branchgraph.core.graph.PageCursor;
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.core.graph.Spans;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import org.branchgraph.core.runtime.Invariants;
-import java.util.ArrayList;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Invariants;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records of any number that a read-only transaction shows on top of its snapshot, as if they had
@@ -44,7 +44,8 @@ public final class Overlay {
 
   public List<Page> read(List<Span> spans) {
     // A search for a type narrows its span, which only a shard understands.
-    return records.apply(spans.stream().map(each -> Spans.between(each.getFrom(), each.getTo())).toList());
+    return records.apply(
+        spans.stream().map(each -> Spans.between(each.getFrom(), each.getTo())).toList());
   }
 
   /** Its records of users' data, in order. Null if they are too many to hold. */
@@ -59,7 +60,9 @@ public final class Overlay {
   /** Null if they are more than so many. */
   @Nullable List<String> entities(int most) {
     List<String> ids =
-        all == null ? null : all.stream().map(each -> Keys.entity(each.getKey())).distinct().toList();
+        all == null
+            ? null
+            : all.stream().map(each -> Keys.entity(each.getKey())).distinct().toList();
     return ids == null || ids.size() > most ? null : ids;
   }
 

@@ -457,10 +457,12 @@ public final class Transaction extends Bag.Member {
 
   /** Whether its edits leave all entities and links in place. */
   public boolean editsOnlyProps() {
-    return (overlay == null || overlay.hasOnlyProps()) && steps.stream()
-        .allMatch(
-            step ->
-                step instanceof WritePlan.UserEdit(Edit edit) && (edit.hasSet() || edit.hasAdd()));
+    return (overlay == null || overlay.hasOnlyProps())
+        && steps.stream()
+            .allMatch(
+                step ->
+                    step instanceof WritePlan.UserEdit(Edit edit)
+                        && (edit.hasSet() || edit.hasAdd()));
   }
 
   /**

@@ -1,6 +1,5 @@
 package org.branchgraph.core.commits;
 
-import org.branchgraph.core.view.View;
 import static java.util.Objects.requireNonNullElse;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
@@ -19,7 +18,6 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import org.branchgraph.api.CommitInfo;
-import org.branchgraph.api.ImportMarks;
 import org.branchgraph.api.LogPage;
 import org.branchgraph.api.LogRequest;
 import org.branchgraph.core.access.Tokens;
@@ -43,6 +41,7 @@ import org.branchgraph.core.shard.CommitsQuery;
 import org.branchgraph.core.shard.IndexedCommit;
 import org.branchgraph.core.shard.IndexedCommits;
 import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.view.View;
 import org.branchgraph.core.view.ViewReader;
 import org.branchgraph.core.view.Views;
 

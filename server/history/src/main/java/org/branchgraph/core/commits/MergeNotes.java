@@ -1,33 +1,33 @@
 package org.branchgraph.core.commits;
 
-import java.util.List;
-import java.util.TreeMap;
-import org.branchgraph.core.graph.Keys;
-import org.branchgraph.api.ImportMarks;
-import org.branchgraph.core.runtime.Stamps;
-import org.branchgraph.core.net.Protos;
+import com.google.common.collect.Iterables;
+import com.google.common.io.BaseEncoding;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import org.branchgraph.api.CommitInfo;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.branchgraph.api.CommitInfo;
+import org.branchgraph.api.ImportMarks;
 import org.branchgraph.api.LogPage;
 import org.branchgraph.api.LogRequest;
-import java.util.Optional;
-import com.google.protobuf.ByteString;
-import org.branchgraph.core.graph.Records;
-import org.branchgraph.core.view.View;
-import org.branchgraph.core.graph.Pages;
-import org.branchgraph.core.graph.Version;
-import org.branchgraph.core.graph.Spans;
-import com.google.common.collect.Iterables;
-import org.branchgraph.core.graph.Span;
-import org.branchgraph.core.view.ViewReader;
-import java.util.HexFormat;
-import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.graph.Limits;
-import com.google.common.io.BaseEncoding;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.net.Protos;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
 
 /**
  * Keeps what a merge brought, in two places. The log reads it at no cost from the end of the
@@ -109,7 +109,8 @@ public final class MergeNotes {
       View view,
       ViewReader reader,
       Deadline deadline) {
-    long own = branch.hasDescent() ? branch.getDescent().getOwn(0).getAfter() : branch.getForkedAt();
+    long own =
+        branch.hasDescent() ? branch.getDescent().getOwn(0).getAfter() : branch.getForkedAt();
     long since = Math.max(own, page.hasRest() ? page.getRest().getUntil() : request.getSince());
     long until = branch.getMirror() ? request.getUntil() : branch.getRestoredAt();
     long listed = request.getListedFrom() == 0 ? Long.MAX_VALUE : request.getListedFrom();

@@ -1,9 +1,9 @@
 package org.branchgraph.core.compare;
 
-import java.util.ArrayList;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import io.grpc.MethodDescriptor;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -147,7 +147,8 @@ public final class CompareApi {
     if (carried != 0 && carried != Sum.BYTES) {
       throw INVALID_ARGUMENT.because("pass a page's rest on unchanged");
     }
-    List<Snapshot> read = new ArrayList<>(request.hasFrom() ? List.of(request.getFrom()) : List.of());
+    List<Snapshot> read =
+        new ArrayList<>(request.hasFrom() ? List.of(request.getFrom()) : List.of());
     read.add(request.getTo());
     read.addAll(request.getAlsoFromList());
     // A mirror's stamps are another cluster's, and are kept as long as they are published.

@@ -1,28 +1,28 @@
 package org.branchgraph.core.merge;
 
-import java.util.List;
 import com.google.common.primitives.Longs;
-import org.branchgraph.core.shard.CommitsQuery;
-import org.branchgraph.core.shard.IndexedCommits;
-import org.branchgraph.api.CommitInfo;
-import org.branchgraph.core.catalog.Retention;
-import org.branchgraph.core.sync.lineage.GlobalBranch;
-import org.branchgraph.core.commits.MergeNotes;
-import org.branchgraph.core.commits.LayerLog;
-import java.util.TreeSet;
-import org.branchgraph.core.access.Tokens;
-import org.branchgraph.core.view.View;
 import java.util.ArrayList;
-import org.branchgraph.core.runtime.Parallel;
-import java.util.Set;
-import org.branchgraph.core.shard.IndexedCommit;
-import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.commits.MergeNote;
-import org.branchgraph.core.catalog.CatalogView;
 import java.util.HashSet;
-import org.branchgraph.core.catalog.Rebases;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.branchgraph.api.CommitInfo;
+import org.branchgraph.core.access.Tokens;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Rebases;
+import org.branchgraph.core.catalog.Retention;
+import org.branchgraph.core.commits.LayerLog;
+import org.branchgraph.core.commits.MergeNote;
+import org.branchgraph.core.commits.MergeNotes;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.shard.CommitsQuery;
+import org.branchgraph.core.shard.IndexedCommit;
+import org.branchgraph.core.shard.IndexedCommits;
+import org.branchgraph.core.sync.lineage.GlobalBranch;
+import org.branchgraph.core.view.View;
 
 /**
  * Finds who made the commits that one snapshot holds and another lacks, in the logs of the branches

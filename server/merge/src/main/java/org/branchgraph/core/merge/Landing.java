@@ -147,7 +147,8 @@ final class Landing {
   }
 
   /** Commits the spool to the frozen target, at a stamp that no reader has reached. */
-  void commit(Caller caller, SourcePin source, RuleGuard rules, MergeResult result, long settledAt) {
+  void commit(
+      Caller caller, SourcePin source, RuleGuard rules, MergeResult result, long settledAt) {
     seal();
     long stamp = latest();
     driver.change(

@@ -1,6 +1,5 @@
 package org.branchgraph.core.merge;
 
-import org.branchgraph.core.commits.MergeNotes;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
@@ -17,6 +16,7 @@ import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.cluster.hosting.RoomCheck;
+import org.branchgraph.core.commits.MergeNotes;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.Entities;
 import org.branchgraph.core.compare.RecordChange;

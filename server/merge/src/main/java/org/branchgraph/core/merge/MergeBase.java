@@ -1,6 +1,5 @@
 package org.branchgraph.core.merge;
 
-import org.branchgraph.core.runtime.Deadline;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
@@ -19,6 +18,7 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.compare.ViewDiff;
 import org.branchgraph.core.merge.Ancestry.Stretch;
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.sync.lineage.Descents;
 import org.branchgraph.core.sync.lineage.GlobalBranch;

@@ -1,30 +1,30 @@
 package org.branchgraph.core.merge;
 
-import org.branchgraph.core.merge.rules.RuleChecker;
-import org.branchgraph.api.MergeBases;
-import org.branchgraph.core.catalog.ClusterVersion;
-import org.branchgraph.core.compare.Selector;
-import org.branchgraph.core.commits.MergeNote;
-import org.branchgraph.api.FindBasesRequest;
-import org.branchgraph.core.view.View;
-import org.branchgraph.core.catalog.Retention;
-import org.branchgraph.core.commits.MergeNotes;
 import java.util.List;
 import java.util.function.Supplier;
+import org.branchgraph.api.FindBasesRequest;
+import org.branchgraph.api.MergeBases;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.branch.Forks;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.ClusterVersion;
+import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.commits.BranchLog;
+import org.branchgraph.core.commits.MergeNote;
+import org.branchgraph.core.commits.MergeNotes;
+import org.branchgraph.core.compare.Selector;
 import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.merge.rules.RuleChecker;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.Transactions;
+import org.branchgraph.core.view.View;
 import org.branchgraph.core.view.ViewReader;
 import org.branchgraph.core.view.Views;
 import org.jspecify.annotations.Nullable;
@@ -155,7 +155,15 @@ public final class MergeFactory {
 
   SmallMerge small(MergeRequest request, SourcePin source, Deadline deadline) {
     return new SmallMerge(
-        rpc.lane(), catalog, heap, transactions, merges(), guard(request), request, source, deadline);
+        rpc.lane(),
+        catalog,
+        heap,
+        transactions,
+        merges(),
+        guard(request),
+        request,
+        source,
+        deadline);
   }
 
   LargeMerge large(JobLease driver, Caller caller, MergeRequest request, SourcePin source) {

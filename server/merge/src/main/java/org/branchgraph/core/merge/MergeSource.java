@@ -1,9 +1,9 @@
 package org.branchgraph.core.merge;
 
 import com.google.common.primitives.Longs;
-import org.branchgraph.api.MergeRequest;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.branchgraph.api.MergeRequest;
 
 /**
  * A request's source. The stamp is part of the text so that earlier releases refuse it: they would

@@ -1,30 +1,31 @@
 package org.branchgraph.core.merge;
 
-import org.branchgraph.core.graph.Version;
-import java.util.stream.Stream;
-import org.branchgraph.api.Violations;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
-import org.branchgraph.core.catalog.MergeRules;
-import org.branchgraph.core.transaction.Overlay;
-import org.branchgraph.core.graph.Records;
-import java.util.function.LongSupplier;
-import org.branchgraph.core.merge.rules.RuleChecker;
-import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.api.MergeResult;
-import org.branchgraph.core.view.Views;
-import org.branchgraph.core.catalog.Catalog;
-import org.branchgraph.core.graph.Keys;
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.core.graph.Spans;
 import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.branchgraph.api.MergeConflict;
 import org.branchgraph.api.MergeRequest;
-import org.branchgraph.core.runtime.Deadline;
-import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Rule;
+import org.branchgraph.api.Violations;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.MergeRules;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.merge.rules.RuleChecker;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.transaction.Overlay;
 import org.branchgraph.core.transaction.Transaction;
+import org.branchgraph.core.view.Views;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds one attempt of a merge to its target's rules, once the outcome is decided.

@@ -1,7 +1,5 @@
 package org.branchgraph.core.merge;
 
-import org.branchgraph.core.merge.rules.RuleChecker;
-import org.branchgraph.core.commits.MergeNotes;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import com.google.protobuf.ByteString;
@@ -13,10 +11,12 @@ import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.commits.MergeNotes;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.merge.rules.RuleChecker;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;

@@ -1,11 +1,12 @@
 package org.branchgraph.core.merge;
 
-import java.util.function.Consumer;
+import java.util.Objects;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.branchgraph.api.Snapshot;
@@ -165,7 +166,7 @@ final class SourcePin {
     catalog.change(
         deadline,
         update -> {
-          if (trial.equals(update.get(TRIALS, key))) {
+          if (Objects.equals(trial, update.get(TRIALS, key))) {
             release(update, key, mergedAt);
           }
         });
@@ -233,7 +234,7 @@ final class SourcePin {
             deadline,
             update -> {
               boolean silent =
-                  trial.equals(update.get(TRIALS, other))
+                  Objects.equals(trial, update.get(TRIALS, other))
                       && JobLease.jobOn(update, trial.getTarget()) == null;
               if (silent) {
                 update.put(TRIALS, other, revoked);
@@ -248,7 +249,9 @@ final class SourcePin {
   /** False once another merge has given up waiting for this one. */
   boolean stands(CatalogView catalog) {
     Trial trial = catalog.get(TRIALS, key);
-    return !pinned || source.getMirror() || (trial != null && !trial.getRevoked() && !isAnothers(trial));
+    return !pinned
+        || source.getMirror()
+        || (trial != null && !trial.getRevoked() && !isAnothers(trial));
   }
 
   /** A later merge of the same named snapshot has the same key. */

@@ -1,8 +1,8 @@
 package org.branchgraph.core.catalog;
 
-import org.branchgraph.api.RuleList;
 import java.util.List;
 import org.branchgraph.api.Rule;
+import org.branchgraph.api.RuleList;
 
 /** The rules that admins have set for merges into branches. */
 public final class MergeRules {

@@ -1,13 +1,14 @@
 package org.branchgraph.core.query;
 
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
 import java.util.Set;
-import org.branchgraph.core.query.parse.QueryParser;
-import org.branchgraph.core.query.resolve.QueryResolver;
 import org.branchgraph.core.query.check.QueryChecker;
 import org.branchgraph.core.query.error.QueryError;
-import org.branchgraph.core.runtime.Deadline;
-import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import org.branchgraph.core.query.parse.QueryParser;
+import org.branchgraph.core.query.resolve.QueryResolver;
 import org.branchgraph.core.query.syntax.Statement;
+import org.branchgraph.core.runtime.Deadline;
 
 /** Checks a query that is stored now and run later. */
 public final class StoredQueries {

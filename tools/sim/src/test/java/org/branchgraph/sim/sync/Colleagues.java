@@ -1,26 +1,26 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.api.LabelSet;
-import org.branchgraph.sim.client.SimClient;
-import org.branchgraph.sim.client.SimBranch;
-import java.util.List;
-import org.branchgraph.api.ForkRequest;
-import org.branchgraph.api.TokenRole;
-import org.branchgraph.api.MergeRequest;
-import org.branchgraph.api.BranchName;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import org.branchgraph.api.MergeResult;
-import org.branchgraph.api.BranchesGrpc;
-import org.branchgraph.sim.client.SimUser;
-import org.branchgraph.api.ErrorCode;
-import org.branchgraph.pump.Merger;
-import java.util.EnumSet;
-import org.branchgraph.sim.client.ClientError;
-import java.util.function.Supplier;
-import java.util.HashMap;
 import io.grpc.MethodDescriptor;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.branchgraph.api.BranchName;
+import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.ForkRequest;
+import org.branchgraph.api.LabelSet;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.TokenRole;
+import org.branchgraph.pump.Merger;
 import org.branchgraph.sim.Nemesis;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimClient;
+import org.branchgraph.sim.client.SimUser;
+import org.jspecify.annotations.Nullable;
 
 /** The users of one cluster, whose calls outlast the crashes and splits of every third seed. */
 final class Colleagues {

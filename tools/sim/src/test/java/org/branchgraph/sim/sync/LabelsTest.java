@@ -1,33 +1,33 @@
 package org.branchgraph.sim.sync;
 
-import org.junit.jupiter.api.Test;
-import org.branchgraph.sim.client.SimClient;
-import org.branchgraph.sim.client.SimBranch;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.List;
-import org.branchgraph.core.runtime.Done;
-import org.branchgraph.sim.world.Frames;
-import java.util.Map;
-import org.branchgraph.pump.Pump;
-import com.google.common.collect.Maps;
-import org.branchgraph.sim.SimSpec;
-import org.branchgraph.api.BranchesGrpc;
-import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.sim.Seeds;
-import org.branchgraph.api.ErrorCode;
-import org.branchgraph.sim.client.ClientError;
-import java.util.HashMap;
-import java.util.stream.Collectors;
-import org.branchgraph.api.BranchInfo;
-import java.util.TreeMap;
-import org.branchgraph.api.SetLabelsRequest;
-import org.branchgraph.sim.world.World;
-import org.branchgraph.api.ListBranchesRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.branchgraph.sim.sync.Colleagues.ADMIN;
 
+import com.google.common.collect.Maps;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import org.branchgraph.api.BranchInfo;
+import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.ListBranchesRequest;
+import org.branchgraph.api.SetLabelsRequest;
 import org.branchgraph.core.catalog.Labels;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.pump.Pump;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimClient;
+import org.branchgraph.sim.world.Frames;
+import org.branchgraph.sim.world.World;
+import org.junit.jupiter.api.Test;
 
 /** Labels against a model, and what they cost other nodes. */
 class LabelsTest {
@@ -44,7 +44,8 @@ class LabelsTest {
     private final Pair pair;
     private final World world;
     private final Colleagues team;
-    private final Map<String, Row> live = new TreeMap<>(Map.of("main", new Row(ADMIN, new TreeMap<>())));
+    private final Map<String, Row> live =
+        new TreeMap<>(Map.of("main", new Row(ADMIN, new TreeMap<>())));
     private final Map<String, Row> deleted = new HashMap<>();
 
     Play(Pair pair) {
@@ -116,7 +117,8 @@ class LabelsTest {
         request.getRemoveList().forEach(row.labels()::remove);
         row.labels().putAll(request.getSetMap());
       }
-      assertThat(team.call(user, BranchesGrpc.getGetLabelsMethod(), team.named(name)).getLabelsMap())
+      assertThat(
+              team.call(user, BranchesGrpc.getGetLabelsMethod(), team.named(name)).getLabelsMap())
           .isEqualTo(row.labels());
     }
 
@@ -137,7 +139,11 @@ class LabelsTest {
   /** Of the branches whose names have the prefix, by the rest of their names. */
   private static Map<String, Map<String, String>> listed(Site site, String prefix) {
     var request = ListBranchesRequest.newBuilder().setWithLabels(true).build();
-    return site.client.call(BranchesGrpc.getListBranchesMethod(), request).getBranchesList().stream()
+    return site
+        .client
+        .call(BranchesGrpc.getListBranchesMethod(), request)
+        .getBranchesList()
+        .stream()
         .filter(each -> each.getName().startsWith(prefix))
         .collect(
             Collectors.toMap(

@@ -1,29 +1,29 @@
 package org.branchgraph.sim.sync;
 
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import org.branchgraph.api.Selection;
-import org.branchgraph.api.CommitRange;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import com.google.common.collect.Sets;
-import org.branchgraph.api.MergeResult;
-import org.branchgraph.sim.SimSpec;
-import org.branchgraph.sim.Seeds;
-import org.branchgraph.api.BranchesGrpc;
-import org.branchgraph.api.CommitInfo;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.TreeMap;
-import org.branchgraph.sim.world.World;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.sync.Colleagues.ADMIN;
 
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.CommitInfo;
+import org.branchgraph.api.CommitRange;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.Selection;
 import org.branchgraph.api.Snapshot;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.world.World;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 
 /**
  * Differences from the base, merges of earlier snapshots, and the authors of merges. In the model a
@@ -147,7 +147,8 @@ class ReviewTest {
             stamp,
             user,
             named,
-            brought.stream().filter(work -> work.original() == null || !held.contains(work.original())));
+            brought.stream()
+                .filter(work -> work.original() == null || !held.contains(work.original())));
       }
       record(target, stamp, Sets.union(held, brought));
     }

@@ -1,35 +1,35 @@
 package org.branchgraph.sim.sync;
 
-import org.junit.jupiter.api.Test;
-import com.google.common.collect.HashMultimap;
-import org.branchgraph.api.Violation;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.List;
-import java.util.stream.IntStream;
-import org.branchgraph.sim.model.Graph;
-import com.google.protobuf.ByteString;
-import org.branchgraph.api.Violations;
-import org.branchgraph.api.MergeRequest;
-import org.branchgraph.api.ChangeRuleRequest;
-import com.google.common.collect.SetMultimap;
-import java.util.Map;
-import org.branchgraph.api.MergeResult;
-import com.google.common.collect.Maps;
-import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.api.ErrorCode;
-import org.branchgraph.sim.client.ClientError;
-import org.branchgraph.api.BranchRulesGrpc;
-import org.branchgraph.sim.client.SimTransaction;
-import java.util.Set;
-import java.util.stream.Collectors;
-import org.branchgraph.sim.world.World;
-import java.util.ArrayList;
-import org.branchgraph.api.MergeConflict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.sync.Colleagues.ADMIN;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.branchgraph.api.BranchRulesGrpc;
+import org.branchgraph.api.ChangeRuleRequest;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.MergeConflict;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Rule;
+import org.branchgraph.api.Violation;
+import org.branchgraph.api.Violations;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.Edits;
+import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.sim.model.Graph;
+import org.branchgraph.sim.world.World;
+import org.junit.jupiter.api.Test;
 
 /** Each merge under rules has a twin without, whose result a model judges. */
 class RulesTest {
@@ -100,7 +100,10 @@ class RulesTest {
   private static Set<String> newlyBroken(Graph before, Graph after) {
     SetMultimap<String, Object> added = violations(after);
     violations(before).forEach(added::remove);
-    before.links().keySet().forEach(old -> added.remove("loops", List.of(old.source(), old.target())));
+    before
+        .links()
+        .keySet()
+        .forEach(old -> added.remove("loops", List.of(old.source(), old.target())));
     return added.keySet();
   }
 
@@ -198,7 +201,8 @@ class RulesTest {
       default -> {}
     }
     Graph before = team.patiently(() -> site.graph("trunk"));
-    Violations found = team.call("ruth", BranchRulesGrpc.getCheckRulesMethod(), team.named("trunk"));
+    Violations found =
+        team.call("ruth", BranchRulesGrpc.getCheckRulesMethod(), team.named("trunk"));
     assertThat(found.getViolationsList().stream().map(Violation::getRule).distinct())
         .as("%s", found)
         .containsExactlyInAnyOrderElementsOf(violations(before).keySet());

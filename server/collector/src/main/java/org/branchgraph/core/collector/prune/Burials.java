@@ -1,6 +1,5 @@
 package org.branchgraph.core.collector.prune;
 
-import org.branchgraph.core.catalog.MergeRules;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -16,6 +15,7 @@ import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.DamagedStretches;
 import org.branchgraph.core.catalog.Labels;
+import org.branchgraph.core.catalog.MergeRules;
 import org.branchgraph.core.catalog.Picked;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.PlanPins;

@@ -1,26 +1,26 @@
 package org.branchgraph.core.merge.rules;
 
-import org.branchgraph.core.graph.Version;
-import org.branchgraph.core.graph.Pages;
-import java.util.function.Consumer;
-import org.branchgraph.core.runtime.Account;
-import org.branchgraph.core.graph.Span;
-import org.branchgraph.core.compare.Lookups;
-import java.util.BitSet;
 import com.google.common.collect.Lists;
-import java.util.function.Function;
 import java.util.ArrayDeque;
-import org.branchgraph.core.transaction.plan.Weights;
-import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.graph.Spans;
-import java.util.List;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.BitSet;
 import java.util.Deque;
-import org.branchgraph.core.runtime.Deadline;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.branchgraph.api.Link;
+import org.branchgraph.core.compare.Lookups;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.transaction.plan.Weights;
 
 /**
  * Finds the cycles among the links of one type.

@@ -1,16 +1,16 @@
 package org.branchgraph.core.merge.rules;
 
-import org.branchgraph.core.runtime.Deadline;
-import java.util.BitSet;
-import java.util.Arrays;
-import java.util.List;
 import com.google.common.collect.Iterables;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import org.branchgraph.core.runtime.Account;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Deadline;
 
 /** Links between ids, in memory. Nodes and edges are numbered in the order of their arrival. */
 final class Digraph {
@@ -95,7 +95,10 @@ final class Digraph {
       cycle.addFirst(ids.get(node));
     }
     String rest = cycle.size() > IDS_SHOWN_MAX ? " -> ... (" + cycle.size() + " links)" : "";
-    return ids.get(source) + " -> " + String.join(" -> ", Iterables.limit(cycle, IDS_SHOWN_MAX)) + rest;
+    return ids.get(source)
+        + " -> "
+        + String.join(" -> ", Iterables.limit(cycle, IDS_SHOWN_MAX))
+        + rest;
   }
 
   /** For each node, one node of its component. This is Tarjan's algorithm, without recursion. */

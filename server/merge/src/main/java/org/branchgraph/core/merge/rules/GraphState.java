@@ -1,27 +1,28 @@
 package org.branchgraph.core.merge.rules;
 
-import org.branchgraph.core.transaction.Transactions;
-import org.branchgraph.api.QueryPage;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import java.util.function.Consumer;
-import org.branchgraph.core.runtime.Invariants;
-import org.branchgraph.core.runtime.Account;
-import org.branchgraph.core.graph.Span;
+import org.branchgraph.api.Datum;
+import org.branchgraph.api.Query;
+import org.branchgraph.api.QueryPage;
+import org.branchgraph.api.Request;
 import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.transaction.Overlay;
+import org.branchgraph.core.transaction.Transaction;
+import org.branchgraph.core.transaction.Transactions;
+import org.branchgraph.core.transaction.read.BatchReader;
 import org.branchgraph.core.transaction.read.GraphReader;
 import org.branchgraph.core.transaction.session.QueryEngine;
-import org.branchgraph.core.transaction.read.BatchReader;
 import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.ArrayList;
-import org.branchgraph.api.Datum;
-import java.util.Iterator;
-import org.branchgraph.core.runtime.Deadline;
-import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
-import org.branchgraph.api.Query;
-import org.branchgraph.api.Request;
-import org.branchgraph.core.graph.Page;
-import org.branchgraph.core.transaction.Transaction;
 
 /** Reads a branch at a stamp, with or without a merge's outcome. */
 final class GraphState implements AutoCloseable {

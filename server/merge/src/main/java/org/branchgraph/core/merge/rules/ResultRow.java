@@ -1,16 +1,16 @@
 package org.branchgraph.core.merge.rules;
 
-import com.google.common.hash.Hashing;
-import java.util.TreeMap;
-import java.util.HexFormat;
-import com.google.common.hash.HashCode;
-import java.util.List;
-import org.branchgraph.api.Datum;
-import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.branchgraph.api.Datum;
 import org.branchgraph.api.Link;
 
 /**

@@ -1,34 +1,35 @@
 package org.branchgraph.core.merge.rules;
 
-import org.branchgraph.core.api.Api;
-import java.util.function.BiConsumer;
-import org.branchgraph.api.ChangeRuleRequest;
-import org.branchgraph.api.Accepted;
-import org.branchgraph.api.RuleList;
-import org.branchgraph.api.Violations;
-import java.util.TreeMap;
-import com.google.common.collect.Maps;
-import org.branchgraph.core.catalog.MergeRules;
-import org.branchgraph.core.api.Caller;
-import org.branchgraph.core.branch.BranchNames;
-import org.branchgraph.api.BranchRulesGrpc;
-import org.branchgraph.core.catalog.CatalogView;
-import com.google.common.base.Utf8;
-import org.branchgraph.core.catalog.ClientChange;
-import org.branchgraph.core.view.Views;
-import org.branchgraph.core.graph.Limits;
-import org.branchgraph.core.catalog.Catalog;
-import java.util.List;
-import org.branchgraph.core.catalog.Receipt;
-import java.util.Map;
-import org.branchgraph.api.BranchName;
-import org.branchgraph.core.runtime.Deadline;
-import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.ALREADY_EXISTS;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
+
+import com.google.common.base.Utf8;
+import com.google.common.collect.Maps;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.branchgraph.api.Accepted;
+import org.branchgraph.api.BranchName;
+import org.branchgraph.api.BranchRulesGrpc;
+import org.branchgraph.api.ChangeRuleRequest;
 import org.branchgraph.api.Rule;
+import org.branchgraph.api.RuleList;
+import org.branchgraph.api.Violations;
+import org.branchgraph.core.api.Api;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.branch.BranchNames;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClientChange;
+import org.branchgraph.core.catalog.MergeRules;
+import org.branchgraph.core.catalog.Receipt;
+import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.view.Views;
 
 /**
  * The public calls on rules.
@@ -95,7 +96,8 @@ public record RuleApi(
         throw NOT_FOUND.because("the branch has no rule '" + request.getDrop() + "'");
       }
     } else if (rules.put(created.getName(), created) != null) {
-      throw ALREADY_EXISTS.because("the branch has a rule '" + created.getName() + "'; drop it first");
+      throw ALREADY_EXISTS.because(
+          "the branch has a rule '" + created.getName() + "'; drop it first");
     } else if (rules.size() > RULES_MAX) {
       throw INVALID_ARGUMENT.because("a branch may have " + RULES_MAX + " rules; drop one");
     }

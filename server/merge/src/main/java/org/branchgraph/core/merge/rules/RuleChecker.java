@@ -1,30 +1,31 @@
 package org.branchgraph.core.merge.rules;
 
-import org.branchgraph.core.graph.Version;
-import org.branchgraph.core.transaction.Transactions;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.branchgraph.api.Violations;
-import org.branchgraph.core.runtime.Account;
-import org.branchgraph.core.runtime.HeapBudget;
-import com.google.protobuf.ByteString;
-import org.branchgraph.core.transaction.Overlay;
-import com.google.common.hash.HashCode;
-import org.branchgraph.api.Begin;
-import org.branchgraph.core.transaction.session.QueryEngine;
-import org.branchgraph.core.graph.Keys;
-import org.jspecify.annotations.Nullable;
-import com.google.common.base.Ascii;
-import org.branchgraph.core.runtime.Failure;
-import java.util.List;
-import com.google.common.collect.HashMultiset;
-import org.branchgraph.api.Datum;
-import com.google.common.collect.Multiset;
-import org.branchgraph.core.runtime.Deadline;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.hash.HashCode;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.branchgraph.api.Begin;
+import org.branchgraph.api.Datum;
 import org.branchgraph.api.Query;
 import org.branchgraph.api.Rule;
+import org.branchgraph.api.Violations;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.transaction.Overlay;
 import org.branchgraph.core.transaction.Transaction;
+import org.branchgraph.core.transaction.Transactions;
+import org.branchgraph.core.transaction.session.QueryEngine;
+import org.jspecify.annotations.Nullable;
 
 /** Finds what breaks rules. A rule that cannot be evaluated counts as broken. */
 public record RuleChecker(Transactions transactions, QueryEngine.Factory engines, HeapBudget heap) {
@@ -107,7 +108,7 @@ public record RuleChecker(Transactions transactions, QueryEngine.Factory engines
     String prop = "n." + quoted(unique.getProp());
     String text =
         ("MATCH (n:%s) WHERE %s %s WITH %2$s AS value, collect(n) AS same WHERE size(same) > 1"
-                + " UNWIND same AS n RETURN n, %2$s");
+            + " UNWIND same AS n RETURN n, %2$s");
     List<Version> written = after == null ? null : after.outcome().all();
     if (after == null || written == null) {
       // NaN equals nothing.
@@ -130,7 +131,9 @@ public record RuleChecker(Transactions transactions, QueryEngine.Factory engines
             .addParameters(Datum.newBuilder().setList(ids.size()))
             .addAllParameters(ids);
     Query.Builder query =
-        Query.newBuilder().setText(text.formatted(type, prop, "IN $values")).addParameterNames("values");
+        Query.newBuilder()
+            .setText(text.formatted(type, prop, "IN $values"))
+            .addParameterNames("values");
     after.pages(values.build(), page -> query.addAllParameters(page.getValuesList()));
     return query.getParameters(0).getList() == 0 ? null : query.build();
   }
@@ -145,7 +148,11 @@ public record RuleChecker(Transactions transactions, QueryEngine.Factory engines
 
   /** The rows that the result has more often than the target; without a merge, all rows. */
   private static void newRows(
-      Query query, GraphState before, @Nullable GraphState after, Account memory, Findings findings) {
+      Query query,
+      GraphState before,
+      @Nullable GraphState after,
+      Account memory,
+      Findings findings) {
     if (after == null) {
       before.rows(query, row -> findings.add(row.id(), row.text()));
       return;

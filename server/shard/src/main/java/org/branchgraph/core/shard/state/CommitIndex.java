@@ -1,6 +1,5 @@
 package org.branchgraph.core.shard.state;
 
-import org.branchgraph.core.graph.Limits;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.shard.CommitsQuery;
 import org.branchgraph.core.shard.IndexedCommit;

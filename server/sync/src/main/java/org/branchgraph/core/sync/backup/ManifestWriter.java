@@ -1,6 +1,5 @@
 package org.branchgraph.core.sync.backup;
 
-import org.branchgraph.core.catalog.MergeRules;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayDeque;
@@ -19,6 +18,7 @@ import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClusterVersion;
+import org.branchgraph.core.catalog.MergeRules;
 import org.branchgraph.core.catalog.Picked;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;

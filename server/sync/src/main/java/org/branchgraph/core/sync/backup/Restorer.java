@@ -1,6 +1,5 @@
 package org.branchgraph.core.sync.backup;
 
-import org.branchgraph.core.catalog.MergeRules;
 import static org.branchgraph.core.runtime.Failure.Kind.ALREADY_EXISTS;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
@@ -24,6 +23,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.Labels;
+import org.branchgraph.core.catalog.MergeRules;
 import org.branchgraph.core.catalog.OldImports;
 import org.branchgraph.core.catalog.Picked;
 import org.branchgraph.core.catalog.Receipt;

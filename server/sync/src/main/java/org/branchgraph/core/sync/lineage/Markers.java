@@ -1,9 +1,9 @@
 package org.branchgraph.core.sync.lineage;
 
-import org.branchgraph.core.commits.MergeNotes;
 import com.google.protobuf.ByteString;
 import java.util.Locale;
 import org.branchgraph.api.GlobalSnapshot;
+import org.branchgraph.core.commits.MergeNotes;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
