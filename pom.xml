@@ -335,6 +335,18 @@
         <artifactId>hardwood-core</artifactId>
         <version>1.0.1.Final</version>
       </dependency>
+      <!-- Later ones bring Parquet 1.16, which cannot do without JTS, under a licence of Eclipse's. -->
+      <dependency>
+        <groupId>blue.strategic.parquet</groupId>
+        <artifactId>parquet-floor</artifactId>
+        <version>1.57</version>
+        <exclusions>
+          <exclusion>
+            <groupId>javax.annotation</groupId>
+            <artifactId>javax.annotation-api</artifactId>
+          </exclusion>
+        </exclusions>
+      </dependency>
       <dependency>
         <groupId>org.xerial.snappy</groupId>
         <artifactId>snappy-java</artifactId>

@@ -42,6 +42,11 @@
       <groupId>dev.hardwood</groupId>
       <artifactId>hardwood-core</artifactId>
     </dependency>
+    <!-- Apache's Parquet library, with stubs in place of Hadoop. Hardwood 1.0 cannot write. -->
+    <dependency>
+      <groupId>blue.strategic.parquet</groupId>
+      <artifactId>parquet-floor</artifactId>
+    </dependency>
     <!-- Reads the units that Arrow keeps in a Parquet file's metadata. -->
     <dependency>
       <groupId>org.apache.arrow</groupId>

@@ -166,7 +166,7 @@ public final class Branch {
                 database.config().timeout().toNanos(),
                 false)
             .retrying(transaction -> QueryCursor.alone(transaction, query));
-    return result.warningBy(() -> query(query.warnings().at(result.stamp())));
+    return result.warningBy(change -> query(change.apply(query.warnings().at(result.stamp()))));
   }
 
   /** For a query across branches. */

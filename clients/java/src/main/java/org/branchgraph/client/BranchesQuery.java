@@ -64,7 +64,7 @@ final class BranchesQuery extends AbstractIterator<List<@Nullable Object>> {
         query.across && !query.request.hasScan()
             ? first.query(query.on(branches))
             : each(branches, query);
-    return result.warningBy(() -> first.query(query.warnings().on(branches)));
+    return result.warningBy(change -> first.query(change.apply(query.warnings()).on(branches)));
   }
 
   private static QueryResult each(List<Branch> branches, Query query) {

@@ -44,7 +44,7 @@ final class QueryCursor extends AbstractIterator<List<@Nullable Object>> {
     }
     return new QueryCursor(transaction, query, false)
         .result(transaction.snapshotOnDemand())
-        .warningBy(() -> within(transaction, query.warnings()));
+        .warningBy(change -> within(transaction, change.apply(query.warnings())));
   }
 
   /** Runs the query as all of the transaction. One that writes has committed on return. */
@@ -52,7 +52,9 @@ final class QueryCursor extends AbstractIterator<List<@Nullable Object>> {
     try {
       var rows = new QueryCursor(transaction, query, true);
       if (rows.first.getEdits() == 0) {
-        rows.awaitRows();
+        if (query.request.getWarningsOf().isEmpty()) {
+ rows.awaitRows();
+}
         return rows.result(transaction.snapshotOnDemand());
       }
       while (rows.cursor != 0) {
@@ -64,6 +66,10 @@ final class QueryCursor extends AbstractIterator<List<@Nullable Object>> {
       transaction.rollback();
       throw e;
     }
+  }
+
+  boolean isFetched() {
+    return cursor == 0;
   }
 
   /** Long work gives empty pages meanwhile. */

@@ -1,5 +1,8 @@
 package org.branchgraph.client;
 
+import java.time.Duration;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import com.google.common.base.Suppliers;
 import java.util.Iterator;
 import java.util.List;
@@ -23,7 +26,8 @@ public final class QueryResult implements AutoCloseable, Iterable<List<@Nullable
   private final Iterator<List<@Nullable Object>> rows;
   private final Runnable closing;
   private final Supplier<Map<String, Long>> stamps;
-  private Supplier<List<String>> warnings = List::of;
+  private @Nullable Function<UnaryOperator<Query>, QueryResult> warner;
+  private @Nullable List<String> warnings;
   private boolean taken;
 
   QueryResult(
@@ -61,13 +65,34 @@ public final class QueryResult implements AutoCloseable, Iterable<List<@Nullable
    * looked for when first asked, which for a missing name reads the whole branch.
    */
   public List<String> warnings() {
-    return warnings.get();
+    if (warnings == null) {
+      warnings = warner == null ? List.of() : texts(warner.apply(UnaryOperator.identity()));
+    }
+    return warnings;
   }
 
-  QueryResult warningBy(Supplier<QueryResult> asking) {
-    warnings =
-        Suppliers.memoize(
-            () -> asking.get().rows().map(row -> String.valueOf(row.get(0))).toList());
+  /** As {@link #warnings()}, but none if they cannot be told in about this time. */
+  public List<String> warningsWithin(Duration patience) {
+    if (warnings != null || warner == null) {
+      return warnings();
+    }
+    // A node ends a page after a quarter of its timeout.
+    try (QueryResult first = warner.apply(query -> query.timeout(patience.multipliedBy(4)))) {
+      return first.rows instanceof QueryCursor cursor && cursor.isFetched() ? texts(first) : List.of();
+    } catch (BranchgraphException untold) {
+      return List.of();
+    }
+  }
+
+  private static List<String> texts(QueryResult result) {
+    return result.rows().map(row -> String.valueOf(row.get(0))).toList();
+  }
+
+  /**
+   * @param asking runs the query for the warnings, with a change
+   */
+  QueryResult warningBy(Function<UnaryOperator<Query>, QueryResult> asking) {
+    warner = asking;
     return this;
   }
 

@@ -13,7 +13,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "export", description = "Write a snapshot as entities.jsonl and links.jsonl.")
+@Command(name = "export", description = "Write a snapshot as entities.jsonl and links.jsonl, or as Parquet.")
 final class ExportCommand extends BulkCommand {
   @Option(names = "--out", required = true, paramLabel = "DIR", description = "The folder.")
   private Path dir;
@@ -25,16 +25,27 @@ final class ExportCommand extends BulkCommand {
           "Write only this one of N parts, into the folders entities and links. Needs --at TAG. Run again, it resumes.")
   private @Nullable String part;
 
+  @Option(names = "--format", description = "jsonl or parquet. Default: jsonl.")
+  private Exporter.Format format = Exporter.Format.JSONL;
+
   @Mixin private BranchOption branch;
   @Mixin private AtOption at;
+
+  @Override
+  void checkOptions() {
+    super.checkOptions();
+    if (dir.toString().endsWith(".parquet") && format != Exporter.Format.PARQUET) {
+      throw new UsageException("--out names a folder, and Parquet needs --format parquet");
+    }
+  }
 
   @Override
   void run(Database db) throws IOException {
     Branch source = branch.in(db);
     Exporter.Result result =
         part == null
-            ? Exporter.run(source, at.stampOn(source), dir, output::progress)
-            : PartExporter.run(source, at.stampOn(source), Part.parse(part), dir, output::progress);
+            ? Exporter.run(source, at.stampOn(source), dir, format, output::progress)
+            : PartExporter.run(source, at.stampOn(source), Part.parse(part), dir, format, output::progress);
     output.result(
         result,
         String.format(

@@ -35,6 +35,11 @@ final class QueryOptions {
       description = "The value of $NAME: JSON (3, 2.5, true, [1,2], \"007\", null), or else text.")
   private List<String> parameters = new ArrayList<>();
 
+  @Option(
+      names = "--across",
+      description = "Aggregate, sort and limit the rows of all branches together. branch() names a row's.")
+  private boolean across;
+
   @Option(names = "--isolation", description = "strong or weak. Default: strong.")
   private Isolation isolation = Isolation.STRONG;
 
@@ -60,7 +65,8 @@ final class QueryOptions {
   QueryResult run(Database db, String text, Map<String, @Nullable Object> values) {
     Query query = Query.of(text, values).isolation(isolation).timeout(timeout);
     query = when == null ? query : query.at(when);
-    return isGlob(branch) || labels.isGiven()
+    query = across ? query.across() : query;
+    return across || isGlob(branch) || labels.isGiven()
         ? db.query(List.of(branch), labels.wanted(), query)
         : message.on(db.branch(branch)).query(query);
   }

@@ -24,15 +24,17 @@ final class QueryPrinter {
   private QueryPrinter() {}
 
   static void print(QueryResult result, Output output) {
+    var warnings = new QueryWarnings(result);
     if (output.isJson()) {
-      List<RawValue> rows = result.rows().map(row -> Props.json(tree(row))).toList();
+      List<RawValue> rows = result.rows().map(warnings::noting).map(row -> Props.json(tree(row))).toList();
       output.result(new Document(result.columns(), rows, stampOf(result)), "");
+      warnings.print(output);
       return;
     }
     var table = new TextTable(result.columns().toArray(String[]::new));
     long count = 0;
     for (List<@Nullable Object> row : result) {
-      table.row(row.stream().map(QueryPrinter::cell).toArray());
+      table.row(warnings.noting(row).stream().map(QueryPrinter::cell).toArray());
       if (++count % BLOCK_ROWS == 0) {
         output.out().print(table.take());
         if (output.out().checkError()) {
@@ -44,6 +46,12 @@ final class QueryPrinter {
     output.out().flush();
     Long stamp = stampOf(result);
     output.progress(Words.count(count, "row") + (stamp == null ? "" : " at stamp " + stamp) + ".");
+    warnings.print(output);
+  }
+
+  /** A row, with maps in place of entities, links and paths. */
+  static List<?> trees(List<@Nullable Object> row) {
+    return row.stream().map(QueryPrinter::tree).toList();
   }
 
   /** The rows are right also if a silent shard or a later commit leaves their stamp unknown. */

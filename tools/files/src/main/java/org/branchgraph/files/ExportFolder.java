@@ -34,16 +34,18 @@ final class ExportFolder {
   private static final String LINKS = "links";
   private static final String MARKS = "marks";
   private static final Pattern PART = Pattern.compile("(?!0000)\\d{4}");
-  private static final Pattern JOB = Pattern.compile("\\d{1,4}-parts-of-branch-\\d+-at-\\d+");
+  private static final Pattern JOB = Pattern.compile("\\d{1,4}-parts-of-branch-\\d+-at-\\d+(\\.parquet)?");
 
   private final Path dir;
   private final Path job;
   private final String part;
+  private final Exporter.Format format;
 
   /** Makes the part's folders, unless another export has been there. */
-  ExportFolder(Path dir, int branch, long stamp, Part part) throws IOException {
+  ExportFolder(Path dir, int branch, long stamp, Part part, Exporter.Format format) throws IOException {
+    this.format = format;
     this.dir = dir;
-    this.job = dir.resolve(MARKS, part.count() + "-parts-of-branch-" + branch + "-at-" + stamp);
+    this.job = dir.resolve(MARKS, part.count() + "-parts-of-branch-" + branch + "-at-" + stamp + (format == Exporter.Format.JSONL ? "" : format.extension));
     this.part = name(part.number());
     refuseOtherJobs();
     refuseUnmarkedRows();
@@ -172,7 +174,7 @@ final class ExportFolder {
   }
 
   private Path piece(String kind, int piece) {
-    return dir.resolve(kind, part, String.format(Locale.ROOT, "part-%02d.jsonl", piece));
+    return dir.resolve(kind, part, String.format(Locale.ROOT, "part-%02d%s", piece, format.extension));
   }
 
   private void refuseOtherJobs() throws IOException {
@@ -180,7 +182,7 @@ final class ExportFolder {
       if (!other.equals(job)) {
         throw new BadFileException(
             dir,
-            ("it holds another export (%s); give all parts the same branch, tag and number of"
+            ("it holds another export (%s); give all parts the same branch, tag, format and number of"
                     + " parts, or choose another folder")
                 .formatted(other.getFileName()));
       }

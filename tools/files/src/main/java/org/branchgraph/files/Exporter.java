@@ -15,7 +15,7 @@ import org.branchgraph.client.UnavailableException;
 import org.branchgraph.pump.Workers;
 
 /**
- * Writes one snapshot of a branch as {@code entities.jsonl} and {@code links.jsonl}.
+ * Writes one snapshot of a branch as {@code entities.jsonl} and {@code links.jsonl}, or as Parquet.
  *
  * <p>It reads through transactions that stay open to the end, so the snapshot stays whole even if
  * the export outlasts the retention.
@@ -28,14 +28,26 @@ public final class Exporter {
   /** What was written, and the stamp of the snapshot. */
   public record Result(long entities, long links, long stamp) {}
 
+  /** Of the files. */
+  public enum Format {
+    JSONL(".jsonl"),
+    PARQUET(".parquet");
+
+    final String extension;
+
+    Format(String extension) {
+      this.extension = extension;
+    }
+  }
+
   private Exporter() {}
 
-  public static Result run(Branch branch, long stamp, Path dir, Consumer<String> progressLines)
+  public static Result run(Branch branch, long stamp, Path dir, Format format, Consumer<String> progressLines)
       throws IOException {
     var progress = new Progress(progressLines);
     for (int tries = 1; ; tries++) {
       try {
-        return write(branch, stamp, dir, progress);
+        return write(branch, stamp, dir, format, progress);
       } catch (UnavailableException e) {
         if (tries == TRIES_MAX) {
           throw e;
@@ -51,13 +63,13 @@ public final class Exporter {
     }
   }
 
-  private static Result write(Branch branch, long stamp, Path dir, Progress progress)
+  private static Result write(Branch branch, long stamp, Path dir, Format format, Progress progress)
       throws IOException {
     try (Transaction scanner = branch.transactionAt(stamp)) {
       scanner.snapshot(); // A bad stamp should leave no folder behind.
       Files.createDirectories(dir);
-      try (var entities = new JsonLinesWriter(dir.resolve("entities.jsonl"));
-          var links = new JsonLinesWriter(dir.resolve("links.jsonl"))) {
+      try (var entities = new JsonLinesWriter(dir.resolve("entities" + format.extension));
+          var links = new JsonLinesWriter(dir.resolve("links" + format.extension), true)) {
         Iterator<List<String>> batches =
             Iterators.partition(scanner.scan(null).map(Entity::id).iterator(), IDS_PER_READ);
         progress.begin("entities written", 0);
@@ -76,7 +88,7 @@ public final class Exporter {
         entities.finish();
         links.finish();
         // A crash must not leave an earlier export's links beside these entities.
-        Files.deleteIfExists(dir.resolve("links.jsonl"));
+        Files.deleteIfExists(dir.resolve("links" + format.extension));
         return new Result(entities.publish(), links.publish(), stamp);
       }
     }

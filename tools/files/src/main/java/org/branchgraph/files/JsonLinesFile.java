@@ -32,6 +32,7 @@ final class JsonLinesFile implements Table {
   private static final List<String> LINK_FIELDS = List.of("source", "type", "target", "key");
 
   private final InputFile file;
+  private final Source source;
 
   /** Each row has its own keys, but most files have few sets of them. */
   private final Map<List<String>, Header> headers = new HashMap<>();
@@ -45,12 +46,23 @@ final class JsonLinesFile implements Table {
   private boolean sawEnds;
 
   JsonLinesFile(InputFile file) {
+    this(file, objects -> readObjects(file, objects));
+  }
+
+  /** For the same objects in another format. */
+  JsonLinesFile(InputFile file, Source source) {
     this.file = file;
+    this.source = source;
+  }
+
+  /** Hands over each object with its line. */
+  interface Source {
+    void read(BiConsumer<Long, Map<?, ?>> objects) throws IOException;
   }
 
   @Override
   public void read(Consumer<Row> rows, Consumer<String> notes) throws IOException {
-    readObjects((line, object) -> rows.accept(row(line, object)));
+    source.read((line, object) -> rows.accept(row(line, object)));
     if (lackingEnd != null && !sawEnds && !file.isPart()) {
       throw file.error(
           1,
@@ -67,7 +79,7 @@ final class JsonLinesFile implements Table {
   private boolean hasField(String name) {
     if (allFields.isEmpty()) {
       try {
-        readObjects((_, object) -> allFields.addAll(new Trees.Fields(object, file).names));
+        source.read((_, object) -> allFields.addAll(new Trees.Fields(object, file).names));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -75,7 +87,7 @@ final class JsonLinesFile implements Table {
     return allFields.contains(name);
   }
 
-  private void readObjects(BiConsumer<Long, Map<?, ?>> objects) throws IOException {
+  private static void readObjects(InputFile file, BiConsumer<Long, Map<?, ?>> objects) throws IOException {
     long line = 1;
     try (JsonParser json = JsonValues.JSON.createParser(file.text().openStream())) {
       for (JsonToken token; (token = json.nextToken()) != null; line = 0) {

@@ -18,50 +18,36 @@ import java.util.Map;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
 
-/** Writes entities or links to a file that gets its name only once it is whole. */
+/**
+ * Writes entities or links to a file that gets its name only once it is whole. If that name is of
+ * a Parquet file, the lines are converted at the end.
+ */
 final class JsonLinesWriter implements AutoCloseable {
-
-  private final Path file;
-  private final Path partial;
-  private final FileChannel out;
+  private final PartialFile file;
+  private final boolean links;
   private final JsonGenerator json;
+  private boolean converts;
   private long count;
-  private boolean published;
 
-  JsonLinesWriter(Path file) throws IOException {
-    this.file = file;
-    this.partial = partialOf(file);
-    this.out = FileChannel.open(partial, CREATE, WRITE);
-    if (!isLocked()) {
-      out.close();
-      throw new BadFileException(
-          file, "another export is writing it; wait, or choose another folder");
-    }
-    this.json = JsonValues.JSON.createGenerator(Channels.newOutputStream(out.truncate(0)));
+  JsonLinesWriter(Path path) throws IOException {
+    this(path, false);
   }
 
-  /** Whether the file is there with that size, and no killed writer has left another beside it. */
-  static boolean hasPublished(Path file, long bytes) throws IOException {
-    return Files.exists(file) && Files.size(file) == bytes && !Files.exists(partialOf(file));
+  JsonLinesWriter(Path path, boolean links) throws IOException {
+    this.links = links;
+    file = new PartialFile(path);
+    converts = path.toString().endsWith(Exporter.Format.PARQUET.extension);
+    json = JsonValues.JSON.createGenerator(converts ? Channels.newOutputStream(file.scratch()) : file.stream());
   }
 
-  private static Path partialOf(Path file) {
-    return file.resolveSibling(file.getFileName() + ".partial");
-  }
-
-  /** If the name is gone, the other export has just published the file that was opened here. */
-  private boolean isLocked() throws IOException {
-    try {
-      return out.tryLock() != null && Files.exists(partial);
-    } catch (OverlappingFileLockException inThisProcess) {
-      return false;
-    }
-  }
-
-  /** Makes it durable. */
+  /** Makes it durable. No line may follow. */
   synchronized void finish() throws IOException {
     json.flush();
-    out.force(true);
+    if (converts) {
+      ExportedParquet.convert(file.scratch(), links, file.stream());
+      converts = false;
+    }
+    file.makeDurable();
   }
 
   void write(Entity entity) {
@@ -90,17 +76,13 @@ final class JsonLinesWriter implements AutoCloseable {
   /** Puts the file in place, and returns its number of lines. */
   synchronized long publish() throws IOException {
     finish();
-    Files.move(partial, file, ATOMIC_MOVE);
-    published = true;
+    file.publish();
     return count;
   }
 
   @Override
   public void close() throws IOException {
-    if (!published) {
-      Files.deleteIfExists(partial);
-    }
-    json.close();
+    file.close();
   }
 
   synchronized void line(List<Object> namesAndValues) {

@@ -1,5 +1,7 @@
 package org.branchgraph.files;
 
+import java.util.Arrays;
+import java.util.function.BiConsumer;
 import static java.util.Objects.requireNonNull;
 import static org.branchgraph.files.BadValue.quote;
 
@@ -62,6 +64,9 @@ final class ParquetFile implements Table {
   private static final long BATCH_ROWS_MIN = 16_384;
   private static final long ESTIMATED_VALUE_BYTES = 16;
 
+  private static final int HEAP_PER_BATCH = 12;
+  private static final int SAMPLED_ROWS = 64;
+
   static {
     LIBRARY_LOG.setLevel(java.util.logging.Level.WARNING);
   }
@@ -81,23 +86,48 @@ final class ParquetFile implements Table {
   @Override
   public void read(Consumer<Row> rows, Consumer<String> notes) throws IOException {
     try (var parquet = open(file.path())) {
+      GroupNode root = parquet.getFileSchema().getRootNode();
+      writerTypes = guarded(() -> new WriterTypes(parquet.getFileMetaData(), root));
+      if (root.children().stream().anyMatch(it -> it.name().equals(ExportedParquet.REST))) {
+        new JsonLinesFile(file, objects -> readExported(parquet, objects)).read(rows, notes);
+        return;
+      }
       Header header = guarded(() -> header(parquet));
       header.notes().forEach(notes);
       columns = header.columns();
-      groups(parquet).forEach(this::requireRoomFor);
-      long count = 0;
-      for (RowReaderBuilder stretch : stretches(parquet)) {
-        try (RowReader reader = guarded(stretch::build)) {
-          while (guarded(reader::hasNext)) {
-            count++;
-            rows.accept(header.row(count, next(reader, parquet, count)));
+      readRows(parquet, (line, cells) -> rows.accept(header.row(line, values(cells, line))));
+    }
+  }
+
+  private void readExported(ParquetFileReader parquet, BiConsumer<Long, Map<?, ?>> objects) throws IOException {
+    readRows(
+        parquet,
+        (line, cells) -> {
+          try {
+            objects.accept(line, ExportedParquet.objectOf(cells, file.kind().hasEntities()));
+          } catch (BadValue e) {
+            throw file.error(line, e.cause());
+          } catch (IOException e) {
+            throw file.error(line, "a column whose name begins with ~ holds no valid JSON");
           }
-        }
-      }
-      long expected = rowsIn(parquet);
-      if (count != expected) {
-        throw file.error(count, "only so many of its %s rows could be read".formatted(expected));
-      }
+        });
+  }
+
+  private void readRows(ParquetFileReader parquet, BiConsumer<Long, Map<String, @Nullable Object>> rows) throws IOException {
+    GroupNode root = parquet.getFileSchema().getRootNode();
+    long[] count = {0};
+    Consumer<RowReaderBuilder> all =
+        stretch -> {
+          try (RowReader reader = guarded(stretch::build)) {
+            while (guarded(reader::hasNext)) {
+              rows.accept(++count[0], guarded(() -> next(root, reader)));
+            }
+          }
+        };
+    readStretches(parquet, all);
+    long expected = rowsIn(parquet);
+    if (count[0] != expected) {
+      throw file.error(count[0], "only so many of its %s rows could be read".formatted(expected));
     }
   }
 
@@ -110,49 +140,71 @@ final class ParquetFile implements Table {
    * A large file gets a reader for each row group. So does one with an empty group, on which the
    * library fails if there is a list. It picks groups by their middles.
    */
-  private List<RowReaderBuilder> stretches(ParquetFileReader parquet) {
-    long size =
-        groups(parquet).stream()
-            .flatMap(group -> group.columns().stream())
-            .mapToLong(each -> each.metaData().totalUncompressedSize())
-            .sum();
-    if (size < BYTES_PER_READER_MAX
-        && groups(parquet).stream().allMatch(group -> group.numRows() > 0)) {
-      return List.of(reader(parquet));
+  private void readStretches(ParquetFileReader parquet, Consumer<RowReaderBuilder> reading) throws IOException {
+    List<RowGroup> groups = groups(parquet);
+    long[] sizes = groups.stream().mapToLong(group -> guarded(() -> bytesOf(group, parquet))).toArray();
+    if (Arrays.stream(sizes).sum() < BYTES_PER_READER_MAX && groups.stream().allMatch(group -> group.numRows() > 0)) {
+      reading.accept(reader(parquet));
+      return;
     }
-    List<RowReaderBuilder> stretches = new ArrayList<>();
-    for (RowGroup group : groups(parquet)) {
-      if (group.numRows() > 0) {
-        long bytes =
-            group.columns().stream().mapToLong(each -> each.metaData().totalCompressedSize()).sum();
-        long middle = group.columns().getFirst().chunkStartOffset() + bytes / 2;
-        stretches.add(reader(parquet).filter(RowGroupPredicate.byteRange(middle, middle + 1)));
+    for (int i = 0; i < groups.size(); i++) {
+      RowGroup group = groups.get(i);
+      if (group.numRows() > 0 && fitsHeap(group, sizes[i])) {
+        reading.accept(reader(parquet).filter(only(group)));
+      } else if (group.numRows() > 0) {
+        readInPieces(i, reading);
       }
     }
-    return stretches;
   }
 
-  /** The library needs twice a batch's size to fill it, and would end the process. */
-  private void requireRoomFor(RowGroup group) {
-    List<ColumnMetaData> wanted =
-        group.columns().stream()
-            .map(ColumnChunk::metaData)
-            .filter(column -> !unread.contains(column.pathInSchema().elements().getFirst()))
-            .toList();
-    long bytes = wanted.stream().mapToLong(ColumnMetaData::totalUncompressedSize).sum();
-    double batchRows =
-        Math.max(BATCH_ROWS_MIN, BATCH_BYTES / ESTIMATED_VALUE_BYTES / Math.max(1, wanted.size()));
-    long heap = Runtime.getRuntime().maxMemory();
-    if (2 * bytes * Math.min(1, batchRows / group.numRows()) > heap) {
-      ColumnMetaData largest =
-          Collections.max(wanted, Comparator.comparingLong(ColumnMetaData::totalUncompressedSize));
-      throw new BadFileException(
-          file.path(),
-          ("a row group of %s MiB, most of all in %s, is too large for a heap of %s MiB; write smaller row groups,"
-                  + " pass --ignore-column, or put a larger -Xmx in BRANCHGRAPH_JAVA_OPTS")
-              .formatted(
-                  bytes >> 20, quote(largest.pathInSchema().elements().getFirst()), heap >> 20));
+  private static RowGroupPredicate only(RowGroup group) {
+    long bytes = group.columns().stream().mapToLong(each -> each.metaData().totalCompressedSize()).sum();
+    long middle = group.columns().getFirst().chunkStartOffset() + bytes / 2;
+    return RowGroupPredicate.byteRange(middle, middle + 1);
+  }
+
+  private void readInPieces(int group, Consumer<RowReaderBuilder> reading) throws IOException {
+    try (SmallerGroups pieces = guarded(() -> new SmallerGroups(file.path(), group, unread))) {
+      while (pieces.hasNext()) {
+        try (var piece = guarded(() -> ParquetFileReader.open(dev.hardwood.InputFile.of(pieces.next())))) {
+          reading.accept(piece.buildRowReader());
+        }
+      }
     }
+  }
+
+  private boolean isRead(ColumnChunk column) {
+    return !unread.contains(column.metaData().pathInSchema().elements().getFirst());
+  }
+
+  /** About what its wanted values take once they are decoded. */
+  private long bytesOf(RowGroup group, ParquetFileReader parquet) {
+    long bytes = 0;
+    for (int i = 0; i < group.columns().size(); i++) {
+      ColumnMetaData column = group.columns().get(i).metaData();
+      if (isRead(group.columns().get(i))) {
+        long stored = column.totalUncompressedSize();
+        // Encodings hide the size of repeated values.
+        boolean mayHide = column.type() == PhysicalType.BYTE_ARRAY && (double) stored * column.numValues() > BYTES_PER_READER_MAX;
+        long each = mayHide ? firstLengths(parquet.buildColumnReader(i).filter(only(group))) : 0;
+        bytes += Math.max(stored, (Long.BYTES + each) * column.numValues());
+      }
+    }
+    return bytes;
+  }
+
+  /** Their mean. */
+  private static long firstLengths(ParquetFileReader.ColumnReaderBuilder column) {
+    try (var values = column.batchSize(SAMPLED_ROWS).build()) {
+      return values.nextBatch() && values.getValueCount() > 0 ? values.getBinaryOffsets()[values.getValueCount()] / values.getValueCount() : 0;
+    }
+  }
+
+  /** The library holds a few batches, and needs twice the size of one to fill it. */
+  private boolean fitsHeap(RowGroup group, long bytes) {
+    long wanted = group.columns().stream().filter(this::isRead).count();
+    double batchRows = Math.max(BATCH_ROWS_MIN, BATCH_BYTES / ESTIMATED_VALUE_BYTES / Math.max(1, wanted));
+    return HEAP_PER_BATCH * (double) bytes * Math.min(1, batchRows / group.numRows()) <= Runtime.getRuntime().maxMemory();
   }
 
   private RowReaderBuilder reader(ParquetFileReader parquet) {
@@ -197,14 +249,13 @@ final class ParquetFile implements Table {
     return parquet.getFileMetaData().rowGroups();
   }
 
-  private List<@Nullable Object> next(RowReader reader, ParquetFileReader parquet, long line) {
-    GroupNode root = parquet.getFileSchema().getRootNode();
-    List<@Nullable Object> values =
-        guarded(
-            () -> {
-              reader.next();
-              return new Trees.Fields(struct(root, reader), file).values;
-            });
+  private Map<String, @Nullable Object> next(GroupNode root, RowReader reader) {
+    reader.next();
+    return struct(root, reader);
+  }
+
+  private List<@Nullable Object> values(Map<String, @Nullable Object> cells, long line) {
+    List<@Nullable Object> values = guarded(() -> new Trees.Fields(cells, file).values);
     if (!range.isEmpty()) {
       values.add(bound("start") + (line - 1) * bound("step"));
     }
@@ -232,8 +283,7 @@ final class ParquetFile implements Table {
   private Header header(ParquetFileReader parquet) throws IOException {
     Map<String, String> metadata = parquet.getFileMetaData().keyValueMetadata();
     GroupNode root = parquet.getFileSchema().getRootNode();
-    writerTypes = new WriterTypes(parquet.getFileMetaData(), root);
-    for (String column : writerTypes.absentDurations) {
+    for (String column : requireNonNull(writerTypes).absentDurations) {
       if (file.partition().containsKey(column) && !file.options().ignoredColumns.contains(column)) {
         throw new BadValue(
             "the folders' names give the duration %s as a count without a unit; write it as text or a plain number, or pass --ignore-column",

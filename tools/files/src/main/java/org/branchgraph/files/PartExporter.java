@@ -43,7 +43,7 @@ public final class PartExporter {
 
   /** Returns the counts of the whole part, with what earlier runs wrote of it. */
   public static Result run(
-      Branch branch, long stamp, Part part, Path dir, Consumer<String> progressLines)
+      Branch branch, long stamp, Part part, Path dir, Exporter.Format format, Consumer<String> progressLines)
       throws IOException {
     if (!Retry.patiently(branch::tags).containsValue(stamp)) {
       throw new InvalidArgumentException(
@@ -54,7 +54,7 @@ public final class PartExporter {
         Retry.patiently(() -> branch.database().inspector().snapshots(List.of(branch.ref()), stamp))
             .get(0)
             .getSnapshot();
-    var folder = new ExportFolder(dir, tagged.getBranch(), stamp, part);
+    var folder = new ExportFolder(dir, tagged.getBranch(), stamp, part, format);
     return new PartExporter(branch, stamp, part, folder).writeAll(new Progress(progressLines));
   }
 
@@ -76,8 +76,8 @@ public final class PartExporter {
   private ExportMark writeUnlessDone(int piece) {
     try {
       if (ExportMark.in(folder.pieceMark(piece)) instanceof ExportMark done
-          && JsonLinesWriter.hasPublished(folder.entities(piece), done.entityBytes())
-          && JsonLinesWriter.hasPublished(folder.links(piece), done.linkBytes())) {
+          && PartialFile.isPublished(folder.entities(piece), done.entityBytes())
+          && PartialFile.isPublished(folder.links(piece), done.linkBytes())) {
         return done;
       }
       Files.deleteIfExists(folder.doneMark());
@@ -93,7 +93,7 @@ public final class PartExporter {
     int range = (part.number() - 1) * ExportFolder.PIECES + piece;
     try (Transaction reader = branch.transactionAt(stamp);
         var entities = new JsonLinesWriter(folder.entities(piece));
-        var links = new JsonLinesWriter(folder.links(piece))) {
+        var links = new JsonLinesWriter(folder.links(piece), true)) {
       Stream<Entity> found = reader.scan(null, range, part.count() * ExportFolder.PIECES);
       Iterators.partition(found.map(Entity::id).iterator(), Exporter.IDS_PER_READ)
           .forEachRemaining(ids -> reader.forEach(ids, entities::write, links::write));

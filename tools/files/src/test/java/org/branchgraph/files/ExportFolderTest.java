@@ -73,7 +73,7 @@ class ExportFolderTest {
   }
 
   private void export(Part part) throws IOException {
-    var folder = new ExportFolder(dir.resolve("out"), 1, 7, part);
+    var folder = new ExportFolder(dir.resolve("out"), 1, 7, part, Exporter.Format.JSONL);
     long bytes = 0;
     for (int piece = 0; piece < ExportFolder.PIECES; piece++) {
       String row = "{\"id\":\"%s-%s\"}\n".formatted(part.number(), piece);

@@ -1,8 +1,15 @@
 package org.branchgraph.files;
 
+import dev.hardwood.schema.SchemaNode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.Set;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hardwood.reader.ParquetFileReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -226,16 +233,37 @@ class ParquetTest {
   }
 
   @Test
-  @KnownIssue(cause = "the library sizes a batch by its rows", failsWith = "the one row group")
   void soMayARowGroup() throws IOException {
     assertThat(readInSmallHeap("geometries", "")).as("the one row group").contains("30000 rows");
   }
 
   @Test
-  void aRowGroupThatCannotFitIsRefusedByName() throws IOException {
-    assertThat(String.join("\n", readInSmallHeap("geometries", "")))
-        .contains("'geometry'", "smaller row groups")
-        .doesNotContain("OutOfMemoryError");
+  void soMayOneWhoseDictionaryHidesItsSize() throws IOException {
+    assertThat(readInSmallHeap("repeated-geometry", "")).contains("30000 rows");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nested", "snappy", "zstd", "by-duckdb", "by-fastparquet", "by-polars", "decimals", "spark"})
+  void aGroupThatIsCutUpKeepsItsValues(String fixture) throws IOException {
+    Path path = copy(fixture, fixture);
+    try (var pieces = new SmallerGroups(path, 0, Set.of())) {
+      assertThat(rowsOf(dev.hardwood.InputFile.of(pieces.next()))).isNotEmpty().isEqualTo(rowsOf(dev.hardwood.InputFile.of(path)));
+    }
+  }
+
+  private static List<String> rowsOf(dev.hardwood.InputFile file) throws IOException {
+    List<String> cells = new ArrayList<>();
+    try (var parquet = ParquetFileReader.open(file);
+        var rows = parquet.rowReader()) {
+      while (rows.hasNext()) {
+        rows.next();
+        for (SchemaNode field : parquet.getFileSchema().getRootNode().children()) {
+          Object value = field instanceof SchemaNode.GroupNode ? rows.getValue(field.name()) : rows.getRawValue(field.name());
+          cells.add(Arrays.deepToString(new Object[] {value}));
+        }
+      }
+    }
+    return cells;
   }
 
   private List<String> readInSmallHeap(String fixture, String ignored) throws IOException {

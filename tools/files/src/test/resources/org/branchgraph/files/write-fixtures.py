@@ -184,4 +184,10 @@ for name, group_rows in ("geometries", 30_000), ("geometries-in-groups", 500):
         write_batch_size=64,
         write_statistics=False,
     )
+pq.write_table(
+    pa.table({"geometry": [bytes(12_000)] * 30_000, "id": ["a"] * 30_000}),
+    "repeated-geometry.parquet",
+    compression="zstd",
+    write_statistics=False,
+)
 write("dotted", **{"skip": pa.array([1]), "id": pa.array(["a"]), "flow.max": pa.array([2])})
