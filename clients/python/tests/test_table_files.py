@@ -45,7 +45,9 @@ def test_a_query_across_branches_is_saved(cluster: Cluster, branch: Branch, tmp_
 
 
 def test_text_in_a_csv_is_no_formula(cluster: Cluster) -> None:
-    values = r"['=1+1', '+1', '-x', '@a', ' =a', '\t1', 'a;=b', 'a,\"é\"\n', '', null, -1, -2.5, [-1]]"
+    values = (
+        r"['=1+1', '+1', '-x', '@a', ' =a', '\t1', 'a;=b', 'a,\"é\"\n', '', null, -1, -2.5, [-1]]"
+    )
     printed = query(cluster, f"UNWIND {values} AS x RETURN x AS `=x`, 0", "--format", "csv").stdout
     assert [row[0] for row in csv.reader(printed.splitlines(keepends=True))] == [
         *["'=x", "'=1+1", "'+1", "'-x", "'@a", "' =a", "'\t1", "a;=b", 'a,"é"\n'],
@@ -71,12 +73,16 @@ def test_an_export_in_parquet_is_read_back(
     branch.tag("whole")
     for parts, ending in (([], ".parquet"), (["--part", "1/1", "--at", "whole"], "")):
         out = tmp_path / uuid.uuid4().hex
-        cluster.ask("export", "--branch", branch.name, "--format", "parquet", "--out", str(out), *parts)
+        cluster.ask(
+            "export", "--branch", branch.name, "--format", "parquet", "--out", str(out), *parts
+        )
         copy = db.branch("main").fork(out.name)
         files = [f"--{kind}={out / kind}{ending}" for kind in ("entities", "links")]
         cluster.ask("import", "--branch", copy.name, *files, "--no-attach")
         digests = [cluster.ask("digest", "--branch", each.name) for each in (branch, copy)]
         assert digests[0]["digest"] == digests[1]["digest"]
         if not parts:
-            flows = f"SELECT id, flow FROM '{out}/entities.parquet' WHERE type = 'Reach' ORDER BY id"
+            flows = (
+                f"SELECT id, flow FROM '{out}/entities.parquet' WHERE type = 'Reach' ORDER BY id"
+            )
             assert duckdb.sql(flows).fetchall() == [("a", 1.0), ("c", 2.5)]

@@ -53,8 +53,8 @@ final class QueryCursor extends AbstractIterator<List<@Nullable Object>> {
       var rows = new QueryCursor(transaction, query, true);
       if (rows.first.getEdits() == 0) {
         if (query.request.getWarningsOf().isEmpty()) {
- rows.awaitRows();
-}
+          rows.awaitRows();
+        }
         return rows.result(transaction.snapshotOnDemand());
       }
       while (rows.cursor != 0) {

@@ -1,16 +1,15 @@
 package org.branchgraph.client;
 
 import java.time.Duration;
-import java.util.function.Function;
-import java.util.function.UnaryOperator;
-import com.google.common.base.Suppliers;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Spliterator;
 import java.util.Spliterators;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +77,9 @@ public final class QueryResult implements AutoCloseable, Iterable<List<@Nullable
     }
     // A node ends a page after a quarter of its timeout.
     try (QueryResult first = warner.apply(query -> query.timeout(patience.multipliedBy(4)))) {
-      return first.rows instanceof QueryCursor cursor && cursor.isFetched() ? texts(first) : List.of();
+      return first.rows instanceof QueryCursor cursor && cursor.isFetched()
+          ? texts(first)
+          : List.of();
     } catch (BranchgraphException untold) {
       return List.of();
     }

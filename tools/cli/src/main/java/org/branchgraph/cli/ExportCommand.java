@@ -13,7 +13,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "export", description = "Write a snapshot as entities.jsonl and links.jsonl, or as Parquet.")
+@Command(
+    name = "export",
+    description = "Write a snapshot as entities.jsonl and links.jsonl, or as Parquet.")
 final class ExportCommand extends BulkCommand {
   @Option(names = "--out", required = true, paramLabel = "DIR", description = "The folder.")
   private Path dir;
@@ -45,7 +47,8 @@ final class ExportCommand extends BulkCommand {
     Exporter.Result result =
         part == null
             ? Exporter.run(source, at.stampOn(source), dir, format, output::progress)
-            : PartExporter.run(source, at.stampOn(source), Part.parse(part), dir, format, output::progress);
+            : PartExporter.run(
+                source, at.stampOn(source), Part.parse(part), dir, format, output::progress);
     output.result(
         result,
         String.format(

@@ -1,23 +1,21 @@
 package org.branchgraph.cli;
 
-import java.nio.file.Files;
-import java.util.Iterator;
+import com.google.common.base.Enums;
 import com.google.common.collect.Iterators;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
-import com.google.common.io.MoreFiles;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
-import java.nio.file.Path;
-import org.branchgraph.files.ResultFiles;
-import java.io.IOException;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.QueryResult;
-import com.google.common.base.Enums;
+import org.branchgraph.files.ResultFiles;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import com.google.common.base.Enums;
 import picocli.CommandLine.Mixin;
-import com.google.common.base.Enums;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "query", description = "Run a Cypher query as one transaction.")
@@ -27,10 +25,15 @@ final class QueryCommand extends ClientCommand {
 
   @Mixin private QueryOptions options;
 
-  @Option(names = "--format", description = "csv or parquet. Default: by the name of --out, or else a table.")
+  @Option(
+      names = "--format",
+      description = "csv or parquet. Default: by the name of --out, or else a table.")
   private @Nullable Format format;
 
-  @Option(names = "--out", paramLabel = "FILE", description = "Write the result there. It appears only once it is whole.")
+  @Option(
+      names = "--out",
+      paramLabel = "FILE",
+      description = "Write the result there. It appears only once it is whole.")
   private @Nullable Path file;
 
   /** Of a result that other programs read. */
@@ -51,9 +54,14 @@ final class QueryCommand extends ClientCommand {
         throw new UsageException("--out needs --format csv or parquet, or a name that ends so");
       }
     } else if (file == null && format != null && (format == Format.PARQUET || output.isJson())) {
-      throw new UsageException(format == Format.PARQUET ? "Parquet needs --out FILE" : "with --json, a CSV needs --out FILE");
+      throw new UsageException(
+          format == Format.PARQUET
+              ? "Parquet needs --out FILE"
+              : "with --json, a CSV needs --out FILE");
     }
-    if (file != null && (Files.isDirectory(file) || !Files.isDirectory(file.toAbsolutePath().resolveSibling("")))) {
+    if (file != null
+        && (Files.isDirectory(file)
+            || !Files.isDirectory(file.toAbsolutePath().resolveSibling("")))) {
       throw new UsageException("--out needs the name of a file in a folder that exists");
     }
   }
@@ -77,16 +85,23 @@ final class QueryCommand extends ClientCommand {
   private void write(QueryResult result) throws IOException {
     List<String> columns = result.columns();
     if (columns.isEmpty()) {
-      output.result(new Written(columns, 0, ""), "The query has run, and returns nothing to write.");
+      output.result(
+          new Written(columns, 0, ""), "The query has run, and returns nothing to write.");
       return;
     }
     var warnings = new QueryWarnings(result);
-    Iterator<List<?>> rows = Iterators.transform(result.iterator(), row -> QueryPrinter.trees(warnings.noting(row)));
+    Iterator<List<?>> rows =
+        Iterators.transform(result.iterator(), row -> QueryPrinter.trees(warnings.noting(row)));
     if (file == null) {
       ResultFiles.writeCsv(columns, rows, output.out());
     } else {
-      long count = format == Format.CSV ? ResultFiles.writeCsv(columns, rows, file) : ResultFiles.writeParquet(columns, rows, file);
-      output.result(new Written(columns, count, file.toString()), "Wrote " + Words.count(count, "row") + " to " + file + ".");
+      long count =
+          format == Format.CSV
+              ? ResultFiles.writeCsv(columns, rows, file)
+              : ResultFiles.writeParquet(columns, rows, file);
+      output.result(
+          new Written(columns, count, file.toString()),
+          "Wrote " + Words.count(count, "row") + " to " + file + ".");
     }
     warnings.print(output);
   }

@@ -37,7 +37,8 @@ final class QueryOptions {
 
   @Option(
       names = "--across",
-      description = "Aggregate, sort and limit the rows of all branches together. branch() names a row's.")
+      description =
+          "Aggregate, sort and limit the rows of all branches together. branch() names a row's.")
   private boolean across;
 
   @Option(names = "--isolation", description = "strong or weak. Default: strong.")

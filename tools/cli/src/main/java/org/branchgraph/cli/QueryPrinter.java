@@ -26,7 +26,8 @@ final class QueryPrinter {
   static void print(QueryResult result, Output output) {
     var warnings = new QueryWarnings(result);
     if (output.isJson()) {
-      List<RawValue> rows = result.rows().map(warnings::noting).map(row -> Props.json(tree(row))).toList();
+      List<RawValue> rows =
+          result.rows().map(warnings::noting).map(row -> Props.json(tree(row))).toList();
       output.result(new Document(result.columns(), rows, stampOf(result)), "");
       warnings.print(output);
       return;

@@ -1,11 +1,11 @@
 package org.branchgraph.cli;
 
 import java.time.Duration;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.client.QueryResult;
-import java.util.Set;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import org.branchgraph.client.QueryResult;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Warns of misspelt names. Finding them takes a pass over the branch, so it looks only if a column

@@ -34,7 +34,8 @@ final class ExportFolder {
   private static final String LINKS = "links";
   private static final String MARKS = "marks";
   private static final Pattern PART = Pattern.compile("(?!0000)\\d{4}");
-  private static final Pattern JOB = Pattern.compile("\\d{1,4}-parts-of-branch-\\d+-at-\\d+(\\.parquet)?");
+  private static final Pattern JOB =
+      Pattern.compile("\\d{1,4}-parts-of-branch-\\d+-at-\\d+(\\.parquet)?");
 
   private final Path dir;
   private final Path job;
@@ -42,10 +43,19 @@ final class ExportFolder {
   private final Exporter.Format format;
 
   /** Makes the part's folders, unless another export has been there. */
-  ExportFolder(Path dir, int branch, long stamp, Part part, Exporter.Format format) throws IOException {
+  ExportFolder(Path dir, int branch, long stamp, Part part, Exporter.Format format)
+      throws IOException {
     this.format = format;
     this.dir = dir;
-    this.job = dir.resolve(MARKS, part.count() + "-parts-of-branch-" + branch + "-at-" + stamp + (format == Exporter.Format.JSONL ? "" : format.extension));
+    this.job =
+        dir.resolve(
+            MARKS,
+            part.count()
+                + "-parts-of-branch-"
+                + branch
+                + "-at-"
+                + stamp
+                + (format == Exporter.Format.JSONL ? "" : format.extension));
     this.part = name(part.number());
     refuseOtherJobs();
     refuseUnmarkedRows();
@@ -174,7 +184,8 @@ final class ExportFolder {
   }
 
   private Path piece(String kind, int piece) {
-    return dir.resolve(kind, part, String.format(Locale.ROOT, "part-%02d%s", piece, format.extension));
+    return dir.resolve(
+        kind, part, String.format(Locale.ROOT, "part-%02d%s", piece, format.extension));
   }
 
   private void refuseOtherJobs() throws IOException {

@@ -1,26 +1,26 @@
 package org.branchgraph.files;
 
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import java.nio.channels.Channels;
-import java.util.Comparator;
-import java.nio.channels.FileChannel;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.stream.IntStream;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import java.io.OutputStream;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.schema.MessageType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the objects of an export's JSON Lines into the rows of a Parquet file, and back.
@@ -64,7 +64,8 @@ final class ExportedParquet {
   }
 
   private static void forEach(FileChannel lines, Taker taker) throws IOException {
-    try (JsonParser json = JsonValues.JSON.createParser(Channels.newInputStream(lines.position(0)))) {
+    try (JsonParser json =
+        JsonValues.JSON.createParser(Channels.newInputStream(lines.position(0)))) {
       json.disable(JsonParser.Feature.AUTO_CLOSE_SOURCE);
       while (json.nextToken() != null) {
         Map<String, @Nullable Object> object = JsonValues.readObject(json, "props");
@@ -88,7 +89,9 @@ final class ExportedParquet {
                 props.computeIfAbsent(name, ParquetColumn::new).note(value);
               }
             });
-    object.forEach((field, value) -> own.computeIfAbsent(field, _ -> new ParquetColumn("~" + field)).note(value));
+    object.forEach(
+        (field, value) ->
+            own.computeIfAbsent(field, _ -> new ParquetColumn("~" + field)).note(value));
   }
 
   private void write(FileChannel lines, OutputStream out) throws IOException {
@@ -100,7 +103,8 @@ final class ExportedParquet {
     List<ParquetColumn> columns = new ArrayList<>(own.values());
     columns.addAll(names.size(), props.values());
     columns.add(rest);
-    var schema = new MessageType("export", columns.stream().map(ParquetColumn::typeForMost).toList());
+    var schema =
+        new MessageType("export", columns.stream().map(ParquetColumn::typeForMost).toList());
     try (var parquet = ParquetOutput.compressed(schema, out)) {
       forEach(lines, object -> parquet.write(row(object, schema)));
     }
@@ -108,7 +112,8 @@ final class ExportedParquet {
 
   private Group row(Map<String, @Nullable Object> object, MessageType schema) {
     Group row = new SimpleGroup(schema);
-    BiConsumer<ParquetColumn, @Nullable Object> cells = (column, value) -> column.add(row, schema.getFieldIndex(column.name), value);
+    BiConsumer<ParquetColumn, @Nullable Object> cells =
+        (column, value) -> column.add(row, schema.getFieldIndex(column.name), value);
     Map<Object, Object> others = new HashMap<>();
     takeProps(object)
         .forEach(
@@ -128,7 +133,8 @@ final class ExportedParquet {
   }
 
   /** The object that a row was made of. Where a cell has been edited since, the cell counts. */
-  static Map<String, @Nullable Object> objectOf(Map<String, @Nullable Object> row, boolean entities) throws IOException {
+  static Map<String, @Nullable Object> objectOf(Map<String, @Nullable Object> row, boolean entities)
+      throws IOException {
     Map<String, @Nullable Object> props = new LinkedHashMap<>();
     if (row.remove(REST) instanceof String text) {
       try (JsonParser json = JsonValues.JSON.createParser(text)) {
@@ -145,7 +151,9 @@ final class ExportedParquet {
       if ((entities ? ENTITY_NAMES : LINK_NAMES).contains(name)) {
         object.put(name, value);
       } else if (value != null && name.startsWith("~")) {
-        object.put(name.substring(1), name.equals("~" + ORIGINS) ? JsonValues.parse(value.toString()) : value);
+        object.put(
+            name.substring(1),
+            name.equals("~" + ORIGINS) ? JsonValues.parse(value.toString()) : value);
       } else if (value != null && !standsFor(value, props.get(name))) {
         props.put(name, value);
       }
@@ -156,8 +164,11 @@ final class ExportedParquet {
 
   private static boolean standsFor(@Nullable Object cell, @Nullable Object exact) {
     if (cell instanceof List<?> cells && exact instanceof List<?> items) {
-      return cells.size() == items.size() && IntStream.range(0, cells.size()).allMatch(i -> standsFor(cells.get(i), items.get(i)));
+      return cells.size() == items.size()
+          && IntStream.range(0, cells.size()).allMatch(i -> standsFor(cells.get(i), items.get(i)));
     }
-    return cell instanceof Double real && exact instanceof Number number && real.equals(number.doubleValue());
+    return cell instanceof Double real
+        && exact instanceof Number number
+        && real.equals(number.doubleValue());
   }
 }

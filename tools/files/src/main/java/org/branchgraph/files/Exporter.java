@@ -42,7 +42,8 @@ public final class Exporter {
 
   private Exporter() {}
 
-  public static Result run(Branch branch, long stamp, Path dir, Format format, Consumer<String> progressLines)
+  public static Result run(
+      Branch branch, long stamp, Path dir, Format format, Consumer<String> progressLines)
       throws IOException {
     var progress = new Progress(progressLines);
     for (int tries = 1; ; tries++) {

@@ -87,7 +87,8 @@ final class JsonLinesFile implements Table {
     return allFields.contains(name);
   }
 
-  private static void readObjects(InputFile file, BiConsumer<Long, Map<?, ?>> objects) throws IOException {
+  private static void readObjects(InputFile file, BiConsumer<Long, Map<?, ?>> objects)
+      throws IOException {
     long line = 1;
     try (JsonParser json = JsonValues.JSON.createParser(file.text().openStream())) {
       for (JsonToken token; (token = json.nextToken()) != null; line = 0) {

@@ -1,17 +1,11 @@
 package org.branchgraph.files;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +13,8 @@ import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
 
 /**
- * Writes entities or links to a file that gets its name only once it is whole. If that name is of
- * a Parquet file, the lines are converted at the end.
+ * Writes entities or links to a file that gets its name only once it is whole. If that name is of a
+ * Parquet file, the lines are converted at the end.
  */
 final class JsonLinesWriter implements AutoCloseable {
   private final PartialFile file;
@@ -37,7 +31,9 @@ final class JsonLinesWriter implements AutoCloseable {
     this.links = links;
     file = new PartialFile(path);
     converts = path.toString().endsWith(Exporter.Format.PARQUET.extension);
-    json = JsonValues.JSON.createGenerator(converts ? Channels.newOutputStream(file.scratch()) : file.stream());
+    json =
+        JsonValues.JSON.createGenerator(
+            converts ? Channels.newOutputStream(file.scratch()) : file.stream());
   }
 
   /** Makes it durable. No line may follow. */

@@ -1,27 +1,27 @@
 package org.branchgraph.files;
 
-import java.util.Arrays;
-import com.google.protobuf.ByteString;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.EnumSet;
-import java.util.function.Function;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Set;
-import com.google.common.collect.Sets;
-import java.util.function.ToLongFunction;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BINARY;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BOOLEAN;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.DOUBLE;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT64;
 
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.Type;
 import org.apache.parquet.schema.Types;
+import org.jspecify.annotations.Nullable;
 
 /** A column that is to be written. It first notes all its values, and so finds its type. */
 final class ParquetColumn {
@@ -92,14 +92,21 @@ final class ParquetColumn {
   Type typeForAll() {
     Set<Sort> present = Sets.filter(EnumSet.allOf(Sort.class), each -> count(each) > 0);
     boolean numbers = exact && present.equals(EnumSet.of(Sort.INTEGER, Sort.REAL));
-    return typeOf(numbers ? Sort.REAL : present.size() == 1 ? present.iterator().next() : Sort.TEXT, ParquetColumn::typeForAll);
+    return typeOf(
+        numbers ? Sort.REAL : present.size() == 1 ? present.iterator().next() : Sort.TEXT,
+        ParquetColumn::typeForAll);
   }
 
   /** The type of most values. Integers among floats count as floats. */
   Type typeForMost() {
     ToLongFunction<Sort> weight =
-        each -> each == Sort.REAL && count(each) > 0 ? count(each) + count(Sort.INTEGER) : count(each);
-    return typeOf(size() == 0 ? Sort.TEXT : Collections.max(EnumSet.allOf(Sort.class), Comparator.comparingLong(weight)), ParquetColumn::typeForMost);
+        each ->
+            each == Sort.REAL && count(each) > 0 ? count(each) + count(Sort.INTEGER) : count(each);
+    return typeOf(
+        size() == 0
+            ? Sort.TEXT
+            : Collections.max(EnumSet.allOf(Sort.class), Comparator.comparingLong(weight)),
+        ParquetColumn::typeForMost);
   }
 
   private Type typeOf(Sort chosen, Function<ParquetColumn, Type> ofItems) {
@@ -140,7 +147,8 @@ final class ParquetColumn {
       case INTEGER -> row.add(field, (long) (Long) value);
       case REAL -> row.add(field, ((Number) value).doubleValue());
       case TEXT -> row.add(field, ResultFiles.spelt(value));
-      case BYTES -> row.add(field, Binary.fromConstantByteArray(((ByteString) value).toByteArray()));
+      case BYTES ->
+          row.add(field, Binary.fromConstantByteArray(((ByteString) value).toByteArray()));
       case LIST -> {
         Group list = row.addGroup(field);
         ((List<?>) value).forEach(item -> items().add(list.addGroup(0), 0, item));

@@ -1,7 +1,5 @@
 package org.branchgraph.files;
 
-import java.util.Arrays;
-import java.util.function.BiConsumer;
 import static java.util.Objects.requireNonNull;
 import static org.branchgraph.files.BadValue.quote;
 
@@ -28,9 +26,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.temporal.Temporal;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +35,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -99,7 +96,8 @@ final class ParquetFile implements Table {
     }
   }
 
-  private void readExported(ParquetFileReader parquet, BiConsumer<Long, Map<?, ?>> objects) throws IOException {
+  private void readExported(ParquetFileReader parquet, BiConsumer<Long, Map<?, ?>> objects)
+      throws IOException {
     readRows(
         parquet,
         (line, cells) -> {
@@ -113,7 +111,9 @@ final class ParquetFile implements Table {
         });
   }
 
-  private void readRows(ParquetFileReader parquet, BiConsumer<Long, Map<String, @Nullable Object>> rows) throws IOException {
+  private void readRows(
+      ParquetFileReader parquet, BiConsumer<Long, Map<String, @Nullable Object>> rows)
+      throws IOException {
     GroupNode root = parquet.getFileSchema().getRootNode();
     long[] count = {0};
     Consumer<RowReaderBuilder> all =
@@ -140,10 +140,13 @@ final class ParquetFile implements Table {
    * A large file gets a reader for each row group. So does one with an empty group, on which the
    * library fails if there is a list. It picks groups by their middles.
    */
-  private void readStretches(ParquetFileReader parquet, Consumer<RowReaderBuilder> reading) throws IOException {
+  private void readStretches(ParquetFileReader parquet, Consumer<RowReaderBuilder> reading)
+      throws IOException {
     List<RowGroup> groups = groups(parquet);
-    long[] sizes = groups.stream().mapToLong(group -> guarded(() -> bytesOf(group, parquet))).toArray();
-    if (Arrays.stream(sizes).sum() < BYTES_PER_READER_MAX && groups.stream().allMatch(group -> group.numRows() > 0)) {
+    long[] sizes =
+        groups.stream().mapToLong(group -> guarded(() -> bytesOf(group, parquet))).toArray();
+    if (Arrays.stream(sizes).sum() < BYTES_PER_READER_MAX
+        && groups.stream().allMatch(group -> group.numRows() > 0)) {
       reading.accept(reader(parquet));
       return;
     }
@@ -158,7 +161,8 @@ final class ParquetFile implements Table {
   }
 
   private static RowGroupPredicate only(RowGroup group) {
-    long bytes = group.columns().stream().mapToLong(each -> each.metaData().totalCompressedSize()).sum();
+    long bytes =
+        group.columns().stream().mapToLong(each -> each.metaData().totalCompressedSize()).sum();
     long middle = group.columns().getFirst().chunkStartOffset() + bytes / 2;
     return RowGroupPredicate.byteRange(middle, middle + 1);
   }
@@ -166,7 +170,8 @@ final class ParquetFile implements Table {
   private void readInPieces(int group, Consumer<RowReaderBuilder> reading) throws IOException {
     try (SmallerGroups pieces = guarded(() -> new SmallerGroups(file.path(), group, unread))) {
       while (pieces.hasNext()) {
-        try (var piece = guarded(() -> ParquetFileReader.open(dev.hardwood.InputFile.of(pieces.next())))) {
+        try (var piece =
+            guarded(() -> ParquetFileReader.open(dev.hardwood.InputFile.of(pieces.next())))) {
           reading.accept(piece.buildRowReader());
         }
       }
@@ -185,7 +190,9 @@ final class ParquetFile implements Table {
       if (isRead(group.columns().get(i))) {
         long stored = column.totalUncompressedSize();
         // Encodings hide the size of repeated values.
-        boolean mayHide = column.type() == PhysicalType.BYTE_ARRAY && (double) stored * column.numValues() > BYTES_PER_READER_MAX;
+        boolean mayHide =
+            column.type() == PhysicalType.BYTE_ARRAY
+                && (double) stored * column.numValues() > BYTES_PER_READER_MAX;
         long each = mayHide ? firstLengths(parquet.buildColumnReader(i).filter(only(group))) : 0;
         bytes += Math.max(stored, (Long.BYTES + each) * column.numValues());
       }
@@ -196,15 +203,19 @@ final class ParquetFile implements Table {
   /** Their mean. */
   private static long firstLengths(ParquetFileReader.ColumnReaderBuilder column) {
     try (var values = column.batchSize(SAMPLED_ROWS).build()) {
-      return values.nextBatch() && values.getValueCount() > 0 ? values.getBinaryOffsets()[values.getValueCount()] / values.getValueCount() : 0;
+      return values.nextBatch() && values.getValueCount() > 0
+          ? values.getBinaryOffsets()[values.getValueCount()] / values.getValueCount()
+          : 0;
     }
   }
 
   /** The library holds a few batches, and needs twice the size of one to fill it. */
   private boolean fitsHeap(RowGroup group, long bytes) {
     long wanted = group.columns().stream().filter(this::isRead).count();
-    double batchRows = Math.max(BATCH_ROWS_MIN, BATCH_BYTES / ESTIMATED_VALUE_BYTES / Math.max(1, wanted));
-    return HEAP_PER_BATCH * (double) bytes * Math.min(1, batchRows / group.numRows()) <= Runtime.getRuntime().maxMemory();
+    double batchRows =
+        Math.max(BATCH_ROWS_MIN, BATCH_BYTES / ESTIMATED_VALUE_BYTES / Math.max(1, wanted));
+    return HEAP_PER_BATCH * (double) bytes * Math.min(1, batchRows / group.numRows())
+        <= Runtime.getRuntime().maxMemory();
   }
 
   private RowReaderBuilder reader(ParquetFileReader parquet) {

@@ -43,7 +43,12 @@ public final class PartExporter {
 
   /** Returns the counts of the whole part, with what earlier runs wrote of it. */
   public static Result run(
-      Branch branch, long stamp, Part part, Path dir, Exporter.Format format, Consumer<String> progressLines)
+      Branch branch,
+      long stamp,
+      Part part,
+      Path dir,
+      Exporter.Format format,
+      Consumer<String> progressLines)
       throws IOException {
     if (!Retry.patiently(branch::tags).containsValue(stamp)) {
       throw new InvalidArgumentException(

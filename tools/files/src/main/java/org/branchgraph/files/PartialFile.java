@@ -1,19 +1,20 @@
 package org.branchgraph.files;
 
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.io.OutputStream;
-import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.Path;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** A file that gets its name only once it is whole. */
 final class PartialFile implements AutoCloseable {
@@ -29,7 +30,8 @@ final class PartialFile implements AutoCloseable {
     out = FileChannel.open(partial, CREATE, WRITE);
     if (!isLocked()) {
       out.close();
-      throw new BadFileException(file, "another export is writing it; wait, or choose another folder");
+      throw new BadFileException(
+          file, "another export is writing it; wait, or choose another folder");
     }
     out.truncate(0);
   }
@@ -78,7 +80,8 @@ final class PartialFile implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    try (FileChannel _ = out; FileChannel _ = scratch) {
+    try (FileChannel _ = out;
+        FileChannel _ = scratch) {
       if (!published) {
         Files.deleteIfExists(partial);
       }

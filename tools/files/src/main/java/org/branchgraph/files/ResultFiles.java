@@ -1,40 +1,43 @@
 package org.branchgraph.files;
 
-import java.util.ArrayList;
-import java.util.Base64;
-import com.google.protobuf.ByteString;
-import java.nio.channels.Channels;
-import com.google.common.base.CharMatcher;
-import java.io.IOException;
-import java.util.Iterator;
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonParser;
-import java.util.LinkedHashSet;
-import java.util.List;
-import com.google.common.collect.Lists;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.QuoteStrategy;
+import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
+import java.nio.channels.Channels;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.schema.MessageType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a query's result, whose values are null, what props hold, and lists and maps of those. A
  * file gets its name only once it is whole. Each method returns the number of rows.
  */
 public final class ResultFiles {
-  /** A spreadsheet would run a text that begins so, also in a cell that it cuts off at a semicolon. */
-  private static final Pattern FORMULA = Pattern.compile("^(?=[\\t\\r]|[\\s\\p{Z}\\p{Cf}]*[=+\\-@\\uFF1D\\uFF0B\\uFF0D\\uFF20])");
+  /**
+   * A spreadsheet would run a text that begins so, also in a cell that it cuts off at a semicolon.
+   */
+  private static final Pattern FORMULA =
+      Pattern.compile("^(?=[\\t\\r]|[\\s\\p{Z}\\p{Cf}]*[=+\\-@\\uFF1D\\uFF0B\\uFF0D\\uFF20])");
 
   private static final CharMatcher OTHER_SEPARATORS = CharMatcher.anyOf(";\t");
 
@@ -53,7 +56,8 @@ public final class ResultFiles {
 
   private ResultFiles() {}
 
-  public static long writeCsv(List<String> columns, Iterator<? extends List<?>> rows, Path file) throws IOException {
+  public static long writeCsv(List<String> columns, Iterator<? extends List<?>> rows, Path file)
+      throws IOException {
     try (var out = new PartialFile(file)) {
       long count = writeCsv(columns, rows, new OutputStreamWriter(out.stream(), UTF_8));
       out.publish();
@@ -62,7 +66,8 @@ public final class ResultFiles {
   }
 
   /** Null is an empty field, and the empty text is in quotes. It leaves the writer open. */
-  public static long writeCsv(List<String> columns, Iterator<? extends List<?>> rows, Writer out) throws IOException {
+  public static long writeCsv(List<String> columns, Iterator<? extends List<?>> rows, Writer out)
+      throws IOException {
     CsvWriter csv = CsvWriter.builder().quoteStrategy(QUOTES).build(out);
     csv.writeRecord(Lists.transform(columns, ResultFiles::field));
     long count = 0;
@@ -90,7 +95,8 @@ public final class ResultFiles {
   }
 
   /** The types must be known before the first row, so the rows wait in a file beside it. */
-  public static long writeParquet(List<String> names, Iterator<? extends List<?>> rows, Path file) throws IOException {
+  public static long writeParquet(List<String> names, Iterator<? extends List<?>> rows, Path file)
+      throws IOException {
     List<ParquetColumn> columns = distinct(names).stream().map(ParquetColumn::new).toList();
     try (var out = new PartialFile(file)) {
       JsonGenerator json = JsonValues.JSON.createGenerator(Channels.newOutputStream(out.scratch()));
@@ -103,9 +109,11 @@ public final class ResultFiles {
         JsonValues.write(json, row);
       }
       json.flush();
-      var schema = new MessageType("result", columns.stream().map(ParquetColumn::typeForAll).toList());
+      var schema =
+          new MessageType("result", columns.stream().map(ParquetColumn::typeForAll).toList());
       try (var parquet = ParquetOutput.compressed(schema, out.stream());
-          JsonParser spooled = JsonValues.JSON.createParser(Channels.newInputStream(out.scratch().position(0)))) {
+          JsonParser spooled =
+              JsonValues.JSON.createParser(Channels.newInputStream(out.scratch().position(0)))) {
         while (spooled.nextToken() != null) {
           List<?> row = (List<?>) Objects.requireNonNull(JsonValues.read(spooled));
           Group group = new SimpleGroup(schema);

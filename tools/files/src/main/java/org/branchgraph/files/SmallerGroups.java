@@ -1,32 +1,33 @@
 package org.branchgraph.files;
 
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import org.apache.parquet.hadoop.metadata.CompressionCodecName;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
-import java.io.InputStream;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
-import java.io.ByteArrayOutputStream;
-import java.lang.foreign.Arena;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.compress.compressors.snappy.SnappyCompressorInputStream;
 import org.apache.commons.compress.compressors.zstandard.ZstdCompressorInputStream;
-import org.apache.parquet.bytes.BytesInput;
-import org.apache.parquet.compression.CompressionCodecFactory;
-import java.nio.ByteBuffer;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.bytes.ByteBufferAllocator;
+import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.column.page.PageReadStore;
+import org.apache.parquet.compression.CompressionCodecFactory;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
 import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.ColumnIOFactory;
 import org.apache.parquet.io.DelegatingSeekableInputStream;
-import org.apache.parquet.io.SeekableInputStream;
 import org.apache.parquet.io.RecordReader;
+import org.apache.parquet.io.SeekableInputStream;
 import org.apache.parquet.schema.MessageType;
 
 /**
@@ -49,14 +50,24 @@ final class SmallerGroups implements AutoCloseable {
    * @param unread the columns to leave out
    */
   SmallerGroups(Path path, int group, Set<String> unread) throws IOException {
-    var options = ParquetReadOptions.builder(new PlainParquetConfiguration()).withAllocator(new Allocator()).withCodecFactory(new Codecs()).build();
+    var options =
+        ParquetReadOptions.builder(new PlainParquetConfiguration())
+            .withAllocator(new Allocator())
+            .withCodecFactory(new Codecs())
+            .build();
     file = ParquetFileReader.open(new Input(path), options);
     MessageType whole = file.getFileMetaData().getSchema();
-    schema = new MessageType(whole.getName(), whole.getFields().stream().filter(it -> !unread.contains(it.getName())).toList());
+    schema =
+        new MessageType(
+            whole.getName(),
+            whole.getFields().stream().filter(it -> !unread.contains(it.getName())).toList());
     file.setRequestedSchema(schema);
     PageReadStore pages = file.readRowGroup(group);
     left = pages.getRowCount();
-    rows = new ColumnIOFactory().getColumnIO(schema, whole).getRecordReader(pages, new GroupRecordConverter(schema));
+    rows =
+        new ColumnIOFactory()
+            .getColumnIO(schema, whole)
+            .getRecordReader(pages, new GroupRecordConverter(schema));
   }
 
   boolean hasNext() {
@@ -117,8 +128,12 @@ final class SmallerGroups implements AutoCloseable {
         }
 
         @Override
-        public void decompress(ByteBuffer from, int packedSize, ByteBuffer to, int size) throws IOException {
-          to.put(decompress(BytesInput.from(from.slice(from.position(), packedSize)), size).toInputStream().readAllBytes());
+        public void decompress(ByteBuffer from, int packedSize, ByteBuffer to, int size)
+            throws IOException {
+          to.put(
+              decompress(BytesInput.from(from.slice(from.position(), packedSize)), size)
+                  .toInputStream()
+                  .readAllBytes());
         }
 
         @Override
@@ -126,11 +141,12 @@ final class SmallerGroups implements AutoCloseable {
       };
     }
 
-    private static InputStream unpacking(CompressionCodecName codec, InputStream in) throws IOException {
+    private static InputStream unpacking(CompressionCodecName codec, InputStream in)
+        throws IOException {
       return switch (codec) {
         case UNCOMPRESSED -> in;
         case SNAPPY -> new SnappyCompressorInputStream(in, SNAPPY_WINDOW_BYTES);
-        case GZIP -> new GzipCompressorInputStream(in, true);
+        case GZIP -> new GzipMembers(new BufferedInputStream(in));
         case ZSTD -> new ZstdCompressorInputStream(in);
         default -> throw new IOException("it is compressed with " + codec);
       };

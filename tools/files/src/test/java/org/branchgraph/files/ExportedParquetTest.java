@@ -1,35 +1,55 @@
 package org.branchgraph.files;
 
-import com.google.protobuf.ByteString;
-import org.branchgraph.client.Entity;
-import java.util.HashMap;
-import java.io.IOException;
-import org.branchgraph.client.Link;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
+import org.branchgraph.client.Entity;
+import org.branchgraph.client.Link;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** An export in Parquet is read back as the same export in JSON Lines is, whatever the props. */
 class ExportedParquetTest {
   private static final List<String> NAMES =
-      List.of("km", "Km", "a.b", "id", "type", "key", "props", "kept", "~props", "~kept", "$bytes", "x:int", " é");
+      List.of(
+          "km", "Km", "a.b", "id", "type", "key", "props", "kept", "~props", "~kept", "$bytes",
+          "x:int", " é");
 
   private static final List<Object> SCALARS =
-      List.of(true, false, 0L, -7L, Long.MAX_VALUE, 2.0, -0.0, 0.1, Double.NaN, Double.longBitsToDouble(0x7ff8000000000001L),
-          Double.NEGATIVE_INFINITY, "", "007", "NaN", "\uFFFD=\"\n", ByteString.EMPTY, ByteString.copyFrom(new byte[] {-1, 0}));
+      List.of(
+          true,
+          false,
+          0L,
+          -7L,
+          Long.MAX_VALUE,
+          2.0,
+          -0.0,
+          0.1,
+          Double.NaN,
+          Double.longBitsToDouble(0x7ff8000000000001L),
+          Double.NEGATIVE_INFINITY,
+          "",
+          "007",
+          "NaN",
+          "\uFFFD=\"\n",
+          ByteString.EMPTY,
+          ByteString.copyFrom(new byte[] {-1, 0}));
 
   @TempDir private Path dir;
 
   @Test
   void randomGraphsComeBackExactly() throws IOException {
     for (int seed = 0; seed < Integer.getInteger("sim.seeds", 40); seed++) {
-      assertThat(readBack(seed, ".parquet")).as("seed %s", seed).isEqualTo(readBack(seed, ".jsonl"));
+      assertThat(readBack(seed, ".parquet"))
+          .as("seed %s", seed)
+          .isEqualTo(readBack(seed, ".jsonl"));
     }
   }
 
@@ -39,14 +59,29 @@ class ExportedParquetTest {
     options.links = List.of(dir.resolve("links" + extension));
     var random = new Random(seed);
     int count = random.nextInt(30);
-    List<Object> pool = Stream.generate(() -> pick(SCALARS, random)).limit(1 + random.nextInt(8)).toList();
+    List<Object> pool =
+        Stream.generate(() -> pick(SCALARS, random)).limit(1 + random.nextInt(8)).toList();
     try (var entities = new JsonLinesWriter(options.entities.getFirst());
         var links = new JsonLinesWriter(options.links.getFirst(), true)) {
       for (int i = 0; i < count; i++) {
         ByteString content = ByteString.copyFromUtf8(pick(List.of("", "", "text"), random));
-        entities.write(new Entity("0" + i, pick(List.of("", "Reach"), random), props(pool, random), content, random.nextBoolean()));
-        List<Link.Origin> origins = random.nextBoolean() ? List.of() : List.of(new Link.Origin("t", "r"));
-        links.write(new Link("0" + i, "to", "0" + random.nextInt(count), pick(List.of("1", "k"), random), props(pool, random), origins));
+        entities.write(
+            new Entity(
+                "0" + i,
+                pick(List.of("", "Reach"), random),
+                props(pool, random),
+                content,
+                random.nextBoolean()));
+        List<Link.Origin> origins =
+            random.nextBoolean() ? List.of() : List.of(new Link.Origin("t", "r"));
+        links.write(
+            new Link(
+                "0" + i,
+                "to",
+                "0" + random.nextInt(count),
+                pick(List.of("1", "k"), random),
+                props(pool, random),
+                origins));
       }
       entities.publish();
       links.publish();
@@ -55,8 +90,17 @@ class ExportedParquetTest {
     graph.load(options, Long.MAX_VALUE);
     assertThat(graph.entities.size()).isGreaterThanOrEqualTo(count);
     return Stream.concat(
-            graph.entities.values().stream().map(it -> List.of(it.id(), it.type(), it.props(), it.content(), it.kept())),
-            graph.links.values().stream().map(it -> List.of(it.source(), it.target(), it.key(), it.props(), it.origins().toString())))
+            graph.entities.values().stream()
+                .map(it -> List.of(it.id(), it.type(), it.props(), it.content(), it.kept())),
+            graph.links.values().stream()
+                .map(
+                    it ->
+                        List.of(
+                            it.source(),
+                            it.target(),
+                            it.key(),
+                            it.props(),
+                            it.origins().toString())))
         .map(JsonValues::format)
         .sorted()
         .toList();
@@ -67,7 +111,11 @@ class ExportedParquetTest {
     for (int left = random.nextInt(6); left > 0; left--) {
       String name = pick(NAMES, random);
       boolean isList = random.nextInt(10) < (name.length() % 2 == 0 ? 1 : 8);
-      props.put(name, isList ? Stream.generate(() -> pick(pool, random)).limit(random.nextInt(3)).toList() : pick(pool, random));
+      props.put(
+          name,
+          isList
+              ? Stream.generate(() -> pick(pool, random)).limit(random.nextInt(3)).toList()
+              : pick(pool, random));
     }
     return props;
   }

@@ -1,27 +1,25 @@
 package org.branchgraph.files;
 
-import dev.hardwood.schema.SchemaNode;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.stream.IntStream;
-import java.util.Set;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.schema.SchemaNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The fixtures come from write-fixtures.py, which lies beside them. */
 class ParquetTest {
@@ -243,11 +241,23 @@ class ParquetTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"nested", "snappy", "zstd", "by-duckdb", "by-fastparquet", "by-polars", "decimals", "spark"})
+  @ValueSource(
+      strings = {
+        "nested",
+        "snappy",
+        "zstd",
+        "by-duckdb",
+        "by-fastparquet",
+        "by-polars",
+        "decimals",
+        "spark"
+      })
   void aGroupThatIsCutUpKeepsItsValues(String fixture) throws IOException {
     Path path = copy(fixture, fixture);
     try (var pieces = new SmallerGroups(path, 0, Set.of())) {
-      assertThat(rowsOf(dev.hardwood.InputFile.of(pieces.next()))).isNotEmpty().isEqualTo(rowsOf(dev.hardwood.InputFile.of(path)));
+      assertThat(rowsOf(dev.hardwood.InputFile.of(pieces.next())))
+          .isNotEmpty()
+          .isEqualTo(rowsOf(dev.hardwood.InputFile.of(path)));
     }
   }
 
@@ -258,7 +268,10 @@ class ParquetTest {
       while (rows.hasNext()) {
         rows.next();
         for (SchemaNode field : parquet.getFileSchema().getRootNode().children()) {
-          Object value = field instanceof SchemaNode.GroupNode ? rows.getValue(field.name()) : rows.getRawValue(field.name());
+          Object value =
+              field instanceof SchemaNode.GroupNode
+                  ? rows.getValue(field.name())
+                  : rows.getRawValue(field.name());
           cells.add(Arrays.deepToString(new Object[] {value}));
         }
       }

@@ -1,58 +1,58 @@
 package org.branchgraph.sim.query;
 
-import org.branchgraph.pump.Merger;
-import java.util.ArrayList;
-import org.branchgraph.api.Begin;
-import org.branchgraph.api.BranchInfo;
-import java.nio.ByteBuffer;
-import com.google.protobuf.ByteString;
-import org.branchgraph.api.CellBatch;
-import org.branchgraph.api.Cells;
-import org.branchgraph.sim.client.ClientError;
-import java.util.Collections;
-import org.branchgraph.api.Datum;
-import org.branchgraph.core.runtime.Done;
-import org.branchgraph.api.Entity;
-import java.util.EnumSet;
-import org.branchgraph.api.ErrorCode;
-import java.util.function.Function;
-import java.util.HashMap;
-import com.google.common.collect.HashMultiset;
-import java.util.stream.IntStream;
-import java.util.List;
-import com.google.common.collect.Lists;
-import java.util.Map;
-import com.google.common.collect.Maps;
-import org.branchgraph.api.MergeRequest;
-import org.branchgraph.api.MergesGrpc;
-import com.google.common.collect.Multisets;
-import org.branchgraph.sim.Nemesis;
-import java.util.Objects;
-import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.api.PropScan;
-import org.branchgraph.api.QueryPage;
-import org.branchgraph.api.Request;
-import org.branchgraph.sim.Seeds;
-import java.util.Set;
-import org.branchgraph.sim.client.SimBranch;
-import org.branchgraph.sim.client.SimClient;
-import org.branchgraph.sim.SimCluster;
-import org.branchgraph.sim.SimSpec;
-import org.branchgraph.sim.client.SimTransaction;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import org.branchgraph.sim.world.World;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multisets;
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.branchgraph.api.Begin;
+import org.branchgraph.api.BranchInfo;
+import org.branchgraph.api.CellBatch;
+import org.branchgraph.api.Cells;
+import org.branchgraph.api.Datum;
+import org.branchgraph.api.Entity;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.PropScan;
 import org.branchgraph.api.Query;
+import org.branchgraph.api.QueryPage;
+import org.branchgraph.api.Request;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.pump.Merger;
+import org.branchgraph.sim.Nemesis;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.Props;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimClient;
+import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.sim.world.World;
+import org.junit.jupiter.api.Test;
 
 /** Scans and queries across branches agree with plain queries of each branch at the same stamps. */
 class AcrossTest {
   private static final List<String> PROPS = List.of("peak", "zone", "odd");
-  private static final String FACTS = "elementId(r) AS id, r.peak AS peak, r.zone AS zone, r.odd AS odd";
+  private static final String FACTS =
+      "elementId(r) AS id, r.peak AS peak, r.zone AS zone, r.odd AS odd";
 
   /** What follows a projection of {@link #FACTS}, and of the branch as {@code b}. */
   private static final List<String> ENDINGS =
@@ -70,10 +70,19 @@ class AcrossTest {
           "WHERE zone = 1 RETURN b, id, odd");
 
   private static final List<String> STARTS =
-      List.of("MATCH (r:Reach)", "MATCH (r:Reach)", "MATCH (r:Gauge)", "MATCH (r:Reach|Lake) WHERE NOT (r)<--()");
+      List.of(
+          "MATCH (r:Reach)",
+          "MATCH (r:Reach)",
+          "MATCH (r:Gauge)",
+          "MATCH (r:Reach|Lake) WHERE NOT (r)<--()");
 
   private static final Set<ErrorCode> PASSING =
-      EnumSet.of(ErrorCode.UNAVAILABLE, ErrorCode.CONFLICT, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.EXPIRED, ErrorCode.NOT_FOUND);
+      EnumSet.of(
+          ErrorCode.UNAVAILABLE,
+          ErrorCode.CONFLICT,
+          ErrorCode.OUTCOME_UNKNOWN,
+          ErrorCode.EXPIRED,
+          ErrorCode.NOT_FOUND);
 
   private static final class Trial {
     final World world;
@@ -88,7 +97,8 @@ class AcrossTest {
       this.entities = entities;
       cluster = SimCluster.start(world, spec);
       client = cluster.client().withTimeout(120_000);
-      for (List<Integer> some : Lists.partition(IntStream.range(0, entities).boxed().toList(), 2000)) {
+      for (List<Integer> some :
+          Lists.partition(IntStream.range(0, entities).boxed().toList(), 2000)) {
         client.branch("main").write(tx -> some.forEach(i -> create(tx, i)));
       }
     }
@@ -108,9 +118,20 @@ class AcrossTest {
     private Map<String, Object> props() {
       int number = world.random().nextInt(200);
       Map<String, Object> props = new TreeMap<>();
-      props.put("peak", world.pick(List.of(number / 4.0, number / 4.0, number / 4.0, (long) number, Props.NONE)));
+      props.put(
+          "peak",
+          world.pick(List.of(number / 4.0, number / 4.0, number / 4.0, (long) number, Props.NONE)));
       props.put("zone", world.pick(List.of(0L, 1L, 2L, Props.NONE)));
-      props.put("odd", world.pick(List.of(true, "é".repeat(number), List.of(1L, "x"), List.of(), ByteString.copyFromUtf8("b"), Props.NONE)));
+      props.put(
+          "odd",
+          world.pick(
+              List.of(
+                  true,
+                  "é".repeat(number),
+                  List.of(1L, "x"),
+                  List.of(),
+                  ByteString.copyFromUtf8("b"),
+                  Props.NONE)));
       props.put("unwanted", number);
       props.keySet().removeIf(_ -> world.chance(0.3));
       return props;
@@ -119,7 +140,9 @@ class AcrossTest {
     void change() {
       List<BranchInfo> all = client.branches();
       SimBranch branch = client.branch(world.pick(all));
-      boolean isLeaf = !branch.name().equals("main") && all.stream().noneMatch(it -> it.getParentId() == branch.id());
+      boolean isLeaf =
+          !branch.name().equals("main")
+              && all.stream().noneMatch(it -> it.getParentId() == branch.id());
       switch (world.random().nextInt(10)) {
         case 0, 1, 2 -> {
           if (all.size() < 9) {
@@ -140,7 +163,12 @@ class AcrossTest {
 
     private void rebase(String name) {
       MergeRequest.Builder request =
-          MergeRequest.newBuilder().setSource(name).setTarget(name).setRebaseAt(0).setPrefer(MergeRequest.Side.SOURCE).setRequestId(1 + world.random().nextInt(1 << 30));
+          MergeRequest.newBuilder()
+              .setSource(name)
+              .setTarget(name)
+              .setRebaseAt(0)
+              .setPrefer(MergeRequest.Side.SOURCE)
+              .setRequestId(1 + world.random().nextInt(1 << 30));
       Merger.merge(client.remote(), request.build(), _ -> {});
     }
 
@@ -165,7 +193,9 @@ class AcrossTest {
     }
 
     private SimTransaction begin(BranchInfo branch) {
-      return client.branch(branch).begin(Begin.newBuilder().setStrong(world.chance(0.5)).setSteady(true));
+      return client
+          .branch(branch)
+          .begin(Begin.newBuilder().setStrong(world.chance(0.5)).setSteady(true));
     }
 
     private List<List<Object>> plain(BranchInfo branch, long stamp, String text) {
@@ -180,16 +210,23 @@ class AcrossTest {
       String facts = world.pick(STARTS) + " WITH branch() AS b, " + FACTS + " ";
       String ending = world.pick(ENDINGS);
       Query.Builder across = Query.newBuilder().setText(facts + ending).setColumnar(true);
-      branches.forEach(it -> across.addAcrossBuilder().setBranch(it.getId()).setGeneration(it.getGeneration()));
+      branches.forEach(
+          it -> across.addAcrossBuilder().setBranch(it.getId()).setGeneration(it.getGeneration()));
       List<QueryPage> pages = pages(begin(branches.getFirst()), across);
 
       Query.Builder twin = Query.newBuilder().addParameterNames("rows");
       List<List<Object>> all = new ArrayList<>();
       for (int i = 0; i < branches.size(); i++) {
-        all.addAll(plain(branches.get(i), pages.getLast().getStamps(i), facts + "RETURN b, id, peak, zone, odd"));
+        all.addAll(
+            plain(
+                branches.get(i),
+                pages.getLast().getStamps(i),
+                facts + "RETURN b, id, peak, zone, odd"));
       }
       encode(all, twin);
-      twin.setText("UNWIND $rows AS r WITH r[0] AS b, r[1] AS id, r[2] AS peak, r[3] AS zone, r[4] AS odd " + ending);
+      twin.setText(
+          "UNWIND $rows AS r WITH r[0] AS b, r[1] AS id, r[2] AS peak, r[3] AS zone, r[4] AS odd "
+              + ending);
       SimTransaction tx = client.branch("main").weak();
       assertSame(rows(pages), tx.query(twin), across.getText());
       tx.rollback();
@@ -198,27 +235,39 @@ class AcrossTest {
     void compareScan() {
       BranchInfo branch = world.pick(client.branches());
       String type = world.pick(List.of("Reach", "Reach", "Gauge"));
-      PropScan.Builder scan = PropScan.newBuilder().setType(type).setOnlyProps(true).addAllProps(PROPS);
+      PropScan.Builder scan =
+          PropScan.newBuilder().setType(type).setOnlyProps(true).addAllProps(PROPS);
       SimTransaction tx = begin(branch);
       List<List<Object>> whole = rows(pages(tx, Query.newBuilder().setScan(scan)));
       long stamp = tx.snapshot();
       String text = "MATCH (r:" + type + ") RETURN " + FACTS;
       assertSame(whole, plain(branch, stamp, text), text);
 
-      List<List<Object>> own = rows(pages(client.branch(branch).at(stamp), Query.newBuilder().setScan(scan.setOwn(true))));
+      List<List<Object>> own =
+          rows(
+              pages(
+                  client.branch(branch).at(stamp), Query.newBuilder().setScan(scan.setOwn(true))));
       Map<Object, List<Object>> before = new HashMap<>();
       if (branch.getParentId() != 0) {
-        BranchInfo parent = client.branches().stream().filter(it -> it.getId() == branch.getParentId()).findAny().orElse(null);
+        BranchInfo parent =
+            client.branches().stream()
+                .filter(it -> it.getId() == branch.getParentId())
+                .findAny()
+                .orElse(null);
         if (parent == null) {
           return;
         }
-        plain(parent, branch.getForkedAt(), "MATCH (r) RETURN " + FACTS).forEach(row -> before.put(row.getFirst(), row));
+        plain(parent, branch.getForkedAt(), "MATCH (r) RETURN " + FACTS)
+            .forEach(row -> before.put(row.getFirst(), row));
       }
       assertOwn(own, whole, before);
     }
 
-    /** Each cell is the branch's value or null, and it is null only if the parent had that value. */
-    private static void assertOwn(List<List<Object>> own, List<List<Object>> whole, Map<Object, List<Object>> before) {
+    /**
+     * Each cell is the branch's value or null, and it is null only if the parent had that value.
+     */
+    private static void assertOwn(
+        List<List<Object>> own, List<List<Object>> whole, Map<Object, List<Object>> before) {
       Map<Object, List<Object>> byId = new HashMap<>(Maps.uniqueIndex(own, List::getFirst));
       List<Object> blank = Collections.nCopies(1 + PROPS.size(), Props.NONE);
       for (List<Object> row : whole) {
@@ -230,14 +279,17 @@ class AcrossTest {
         }
       }
       assertThat(byId).isEmpty();
-      assertThat(own).noneMatch(row -> row.subList(1, row.size()).equals(blank.subList(1, row.size())));
+      assertThat(own)
+          .noneMatch(row -> row.subList(1, row.size()).equals(blank.subList(1, row.size())));
     }
 
     private void assertSame(List<List<Object>> found, List<List<Object>> expected, String text) {
       if (text.contains("LIMIT 7")) {
         assertThat(found).as(text).isEqualTo(expected);
       }
-      assertThat(Multisets.difference(HashMultiset.create(found), HashMultiset.create(expected))).as(text).isEmpty();
+      assertThat(Multisets.difference(HashMultiset.create(found), HashMultiset.create(expected)))
+          .as(text)
+          .isEmpty();
       assertThat(found).as(text).hasSameSizeAs(expected);
       compared++;
     }
@@ -266,25 +318,32 @@ class AcrossTest {
 
   private static List<List<Object>> rows(List<QueryPage> pages) {
     List<List<Object>> rows = new ArrayList<>();
-    for (CellBatch batch : pages.stream().flatMap(page -> page.getBatchesList().stream()).toList()) {
+    for (CellBatch batch :
+        pages.stream().flatMap(page -> page.getBatchesList().stream()).toList()) {
       IntStream.range(0, batch.getColumns(0).getKinds().size())
-          .forEach(row -> rows.add(batch.getColumnsList().stream().map(it -> cell(it, row)).toList()));
+          .forEach(
+              row -> rows.add(batch.getColumnsList().stream().map(it -> cell(it, row)).toList()));
     }
     return rows;
   }
 
   private static Object cell(Cells cells, int row) {
-    Function<ByteString, ByteBuffer> little = it -> it.asReadOnlyByteBuffer().slice().order(LITTLE_ENDIAN);
+    Function<ByteString, ByteBuffer> little =
+        it -> it.asReadOnlyByteBuffer().slice().order(LITTLE_ENDIAN);
     ByteBuffer offsets = little.apply(cells.getOffsets());
     ByteBuffer items = little.apply(cells.getItemOffsets());
-    Supplier<ByteString> data = () -> cells.getData().substring(offsets.getInt(4 * row), offsets.getInt(4 * row + 4));
+    Supplier<ByteString> data =
+        () -> cells.getData().substring(offsets.getInt(4 * row), offsets.getInt(4 * row + 4));
     return switch (Cells.Kind.forNumber(cells.getKinds().byteAt(row))) {
       case FLAG -> little.apply(cells.getNumbers()).getLong(8 * row) != 0;
       case INTEGER -> Long.valueOf(little.apply(cells.getNumbers()).getLong(8 * row));
       case REAL -> Double.valueOf(little.apply(cells.getNumbers()).getDouble(8 * row));
       case TEXT -> data.get().toStringUtf8();
       case DATA -> data.get();
-      case LIST -> IntStream.range(items.getInt(4 * row), items.getInt(4 * row + 4)).mapToObj(item -> cell(cells.getItems(), item)).toList();
+      case LIST ->
+          IntStream.range(items.getInt(4 * row), items.getInt(4 * row + 4))
+              .mapToObj(item -> cell(cells.getItems(), item))
+              .toList();
       default -> Props.NONE;
     };
   }
@@ -331,7 +390,8 @@ class AcrossTest {
         3,
         world -> {
           Trial trial = new Trial(world, spec(world, 4), 200);
-          Set<Nemesis.Fault> faults = EnumSet.of(Nemesis.Fault.SPLIT, Nemesis.Fault.MOVE, Nemesis.Fault.CRASH);
+          Set<Nemesis.Fault> faults =
+              EnumSet.of(Nemesis.Fault.SPLIT, Nemesis.Fault.MOVE, Nemesis.Fault.CRASH);
           faults.addAll(Nemesis.someFaults(world));
           Nemesis nemesis = Nemesis.start(trial.cluster, faults, 4000);
           play(trial, 25);
@@ -364,19 +424,28 @@ class AcrossTest {
           Trial trial = new Trial(world, SimSpec.of(3), 10);
           List<String> names = IntStream.range(0, 300).mapToObj(i -> "f" + i).toList();
           List<SimBranch> forks = trial.client.branch("main").forkMany(names, 0);
-          Query.Builder count = Query.newBuilder().setText("MATCH (r) RETURN count(*)").setColumnar(true);
-          forks.forEach(it -> count.addAcrossBuilder().setBranch(it.id()).setGeneration(it.info().getGeneration()));
+          Query.Builder count =
+              Query.newBuilder().setText("MATCH (r) RETURN count(*)").setColumnar(true);
+          forks.forEach(
+              it ->
+                  count
+                      .addAcrossBuilder()
+                      .setBranch(it.id())
+                      .setGeneration(it.info().getGeneration()));
           SimBranch hasty = trial.cluster.client().withTimeout(400).branch("f1");
           List<QueryPage> pages = pages(hasty.strong(), count.clone());
           assertThat(rows(pages)).containsExactly(List.of(3000L));
           assertThat(pages.size()).isGreaterThan(2);
 
           SimTransaction tx = hasty.strong();
-          long cursor = tx.send(Request.newBuilder().setQuery(count).setLast(true)).getQuery().getCursor();
+          long cursor =
+              tx.send(Request.newBuilder().setQuery(count).setLast(true)).getQuery().getCursor();
           trial.client.deleteBranch("f0");
-          assertThat(ClientError.codeOf(() -> pages(tx, Query.newBuilder().setCursor(cursor)))).isEqualTo(ErrorCode.NOT_FOUND);
+          assertThat(ClientError.codeOf(() -> pages(tx, Query.newBuilder().setCursor(cursor))))
+              .isEqualTo(ErrorCode.NOT_FOUND);
           world.sleep(1000);
-          assertThat(trial.cluster.nodes()).allMatch(it -> it.gateway().transactions().oldestSnapshot() == Long.MAX_VALUE);
+          assertThat(trial.cluster.nodes())
+              .allMatch(it -> it.gateway().transactions().oldestSnapshot() == Long.MAX_VALUE);
         });
   }
 }
