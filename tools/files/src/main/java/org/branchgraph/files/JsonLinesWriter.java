@@ -1,6 +1,5 @@
 package org.branchgraph.files;
 
-
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.Lists;
 import java.io.IOException;
