@@ -11,6 +11,7 @@ with db.branch("main").transaction("strong") as tx:
 from branchgraph._activity import Activity, Quota, Usage
 from branchgraph._branch import Branch
 from branchgraph._compare import (
+    ArrayChange,
     Digest,
     EntityChange,
     EntityState,
@@ -47,6 +48,7 @@ __version__ = "0.6.0"
 __all__ = [
     "Activity",
     "AlreadyExists",
+    "ArrayChange",
     "Branch",
     "Commit",
     "ConditionFailed",

@@ -1,13 +1,14 @@
 """Branches, as users see them."""
 
+import io
 import itertools
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from datetime import datetime, timedelta, timezone
 from time import monotonic
-from typing import Any, Literal, Protocol, TypeVar
+from typing import TYPE_CHECKING, Any, Literal, Protocol, TypeVar, overload
 
-from branchgraph import _bulk, _changes, _compare, _labels, _log, _query, _rules, _values
+from branchgraph import _bulk, _changes, _compare, _files, _labels, _log, _query, _rules, _values
 from branchgraph._compare import Digest, EntityChange, LinkChange, MergeResult, Revision
 from branchgraph._conversation import Conversation, Route
 from branchgraph._errors import (
@@ -27,6 +28,7 @@ from branchgraph._log import Commit
 from branchgraph._nodes import Nodes, backoff
 from branchgraph._query import Parameters, Result
 from branchgraph._rules import Rule, Violation
+from branchgraph._store import SnapshotKeys
 from branchgraph._transaction import Transaction
 from branchgraph._values import text
 from branchgraph.v1 import branches_pb2 as pb
@@ -38,6 +40,9 @@ from branchgraph.v1.merge_pb2 import CommitRange, MergeRequest
 from branchgraph.v1.rules_pb2 import ChangeRuleRequest, RuleList, Violations
 from branchgraph.v1.settings_pb2 import SetRetentionRequest
 from branchgraph.v1.transactions_pb2 import Begin, Request
+
+if TYPE_CHECKING:
+    from branchgraph._zarr import ZarrStore
 
 T = TypeVar("T")
 Isolation = Literal["strong", "weak"]
@@ -264,6 +269,39 @@ class Branch:
             return transaction
 
         return _bulk.commit_all(itertools.starmap(holding, _frames.link_pieces(frame)))
+
+    @overload
+    def open(
+        self, id: str, mode: Literal["rb"] = "rb", *, at: When | None = None
+    ) -> io.BufferedReader: ...
+
+    @overload
+    def open(
+        self, id: str, mode: Literal["wb"], *, message: str | None = None
+    ) -> _files.FileWriter: ...
+
+    def open(
+        self, id: str, mode: str = "rb", *, at: When | None = None, message: str | None = None
+    ) -> io.BufferedReader | _files.FileWriter:
+        """Opens an entity's content as a binary file of any size.
+
+        With "rb" it is seekable, and of one snapshot. With "wb" it appears, or replaces the old
+        one, in one commit at the clean end of its `with`. The entity is then kept.
+        """
+        if mode == "rb":
+            return _files.reader(self, text("an id", id), self._snapshot(at).stamp)
+        elif mode != "wb":
+            raise _values.refusal("the mode", mode, "'rb' or 'wb'")
+        elif at is not None or self.mirror:
+            raise InvalidArgument("the past and mirrors are read-only; fork, and write to the fork")
+        return _files.FileWriter(self, text("an id", id), _message(message))
+
+    def store(self, id: str, *, at: When | None = None) -> "ZarrStore":
+        """A read-only Zarr 3 store of one snapshot. `Transaction.store` gives one to write to."""
+        from branchgraph._zarr import ZarrStore
+
+        keys = SnapshotKeys(self, text("an id", id), self._snapshot(at).stamp)
+        return ZarrStore(keys, read_only=True)
 
     def _stored(self, ids: list[str], props: list[str]) -> list[Frame]:
         """Each row is at least as new as this call. They need not be of one moment."""

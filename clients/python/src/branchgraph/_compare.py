@@ -42,12 +42,25 @@ class EntityState:
 
 
 @dataclass(frozen=True)
+class ArrayChange:
+    """How many chunks of one array of a store differ."""
+
+    array: str
+    chunks_written: int
+    chunks_removed: int
+
+
+@dataclass(frozen=True)
 class EntityChange:
-    """`before` is None for an entity that was added, and `after` for one that was removed."""
+    """`before` is None for an entity that was added, and `after` for one that was removed.
+
+    The two are equal for a store in which only chunks differ, which `arrays` counts.
+    """
 
     id: str
     before: EntityState | None
     after: EntityState | None
+    arrays: tuple[ArrayChange, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -246,6 +259,7 @@ def _entity_change(change: compare_pb2.EntityChange) -> EntityChange:
         change.id,
         _state(change.before) if change.HasField("before") else None,
         _state(change.after) if change.HasField("after") else None,
+        tuple(ArrayChange(it.array, it.chunks_written, it.chunks_removed) for it in change.arrays),
     )
 
 

@@ -5,7 +5,7 @@ import weakref
 from collections.abc import Iterable
 from fnmatch import fnmatchcase
 from types import EllipsisType
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from google.protobuf.message import Message
 
@@ -24,6 +24,9 @@ from branchgraph._session import M
 from branchgraph.v1 import branches_pb2 as pb
 from branchgraph.v1 import settings_pb2
 from branchgraph.v1.cluster_pb2 import Accepted
+
+if TYPE_CHECKING:
+    from branchgraph._zarr import ZarrStore
 
 
 def connect(
@@ -183,6 +186,25 @@ class Database:
         names = None if props is None else list(dict.fromkeys(_values.texts("the props", props)))
         many = _query.Many(self._select(branches, where), at, isolation, timeout)
         return many.scan(None if type is None else _values.text("the type", type), names, inherited)
+
+    def store(
+        self,
+        branches: str | Iterable[str | Branch],
+        id: str,
+        *,
+        where: Labels | None = None,
+        at: When | None = None,
+    ) -> "ZarrStore":
+        """The Zarr store of that id in many branches, read-only, with a first dimension `branch`.
+
+        The branches come in the order of their names, each from one snapshot. Their stores must
+        have the same arrays, shapes, encodings and coordinates.
+        """
+        from branchgraph import _ensemble
+        from branchgraph._zarr import ZarrStore
+
+        snapshots = _ensemble.snapshots(self._nodes, self._select(branches, where), at)
+        return ZarrStore(_ensemble.EnsembleKeys(snapshots, _values.text("an id", id)), True)
 
     def rows(
         self,

@@ -7,12 +7,13 @@ from concurrent.futures import Future
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, Literal, NoReturn
 
-from branchgraph import _query, _values
+from branchgraph import _chunks, _query, _values
 from branchgraph._conversation import Conversation
 from branchgraph._edited import EditedCells
-from branchgraph._errors import Error, InvalidArgument, OutcomeUnknown
+from branchgraph._errors import Error, InvalidArgument, NotFound, OutcomeUnknown
 from branchgraph._inherited import InheritedFrames
 from branchgraph._query import Parameters, Result
+from branchgraph._store import TransactionKeys
 from branchgraph._values import Entity, Link, Props, content_bytes, encode_props, text
 from branchgraph.v1 import graph_pb2
 from branchgraph.v1.frames_pb2 import Frame, FramePage, ReadFrame
@@ -30,6 +31,7 @@ from branchgraph.v1.transactions_pb2 import (
 if TYPE_CHECKING:
     from branchgraph._branch import Branch
     from branchgraph._frames import Rows
+    from branchgraph._zarr import ZarrStore
 
 _EDITS_MAX = 100_000
 _BYTES_MAX = 64 << 20
@@ -37,6 +39,7 @@ _FRAMING_BYTES = 32  # What the wire adds to an edit does not count against the 
 _IDS_PER_REQUEST = 1024  # A node answers no more at once.
 _IDS_PER_FRAME = 16_384
 _BULK_ROWS = 1000
+_WHOLE_FILE_BYTES_MAX = 1 << 30
 
 _as_edit = _values.field_encoder(Request.EDITS_FIELD_NUMBER)
 
@@ -140,10 +143,41 @@ class Transaction:
             for found in self._ask(Request(get=get, edits_seen=seen)).entities.found[:]:
                 if found.HasField("entity"):
                     outgoing = self._all_links(found, seen) if links else None
-                    entities.append(_values.decode_entity(found.entity, content, outgoing))
+                    size = _content_size(found)
+                    if content and size is not None:  # It is a file, which lies in chunks.
+                        found.entity.content = self._whole_file(found.entity.id, size)
+                    entities.append(_values.decode_entity(found.entity, content, outgoing, size))
                 else:
                     entities.append(None)
         return entities
+
+    def _whole_file(self, id: str, size: int) -> bytes:
+        if size > _WHOLE_FILE_BYTES_MAX:
+            raise InvalidArgument(f"{id!r} has {size} bytes; use read_content, or Branch.open")
+        return self.read_content(id)
+
+    def read_content(self, id: str, start: int | None = 0, end: int | None = None) -> bytes:
+        """These bytes of an entity's content or of a file, as a slice would give them."""
+        first = 0 if start is None else _values.bound("start", start)
+        last = None if end is None else _values.bound("end", end)
+        found = _chunks.read(self, text("an id", id), None, first, last)
+        if found is None:
+            raise NotFound(f"there is no entity {id!r}; check the id")
+        return found[0]
+
+    def store(self, id: str) -> "ZarrStore":
+        """A Zarr 3 store. All that is written to it commits with this transaction, at any size.
+
+        The first write makes the entity if it is missing, and keeps it.
+        """
+        from branchgraph._zarr import ZarrStore
+
+        read_only = bool(self._conversation._begin.at) or self._branch.mirror
+        return ZarrStore(TransactionKeys(self, text("an id", id)), read_only)
+
+    def _require_open(self) -> None:
+        if self._state != "open":
+            raise _over()
 
     def _all_links(self, found: Found, edits_seen: int) -> list[Link]:
         links = list(map(_values.decode_link, found.links.links[:]))
@@ -509,7 +543,10 @@ class Transaction:
     def _entities(self, request: Request) -> Iterator[Entity]:
         while True:
             page = self._ask(request).entities
-            yield from (_values.decode_entity(found.entity, False) for found in page.found)
+            yield from (
+                _values.decode_entity(found.entity, False, None, _content_size(found))
+                for found in page.found
+            )
             if not page.cursor:
                 return
             request.scan.cursor = page.cursor
@@ -576,6 +613,10 @@ def _frame_request(
     if type is not None:
         request.frame.type = text("a type", type)
     return request
+
+
+def _content_size(found: Found) -> int | None:
+    return found.content_size if found.HasField("content_size") else None
 
 
 def _over() -> InvalidArgument:

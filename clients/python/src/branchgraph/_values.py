@@ -4,7 +4,7 @@ import operator
 import re
 import reprlib
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import timedelta
 from math import ceil, isfinite
 from typing import Any
@@ -36,6 +36,7 @@ class Entity:
     """An entity as it was read. `content` and `links` are None unless they were asked for.
 
     `kept` says whether it is a root of its own: see `Transaction.keep`.
+    `content_size` is None in the rows of a query.
     """
 
     id: str
@@ -44,6 +45,7 @@ class Entity:
     content: bytes | None = None
     kept: bool = False
     links: "list[Link] | None" = None
+    content_size: int | None = field(default=None, compare=False)
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,11 +63,16 @@ class Link:
 
 
 def decode_entity(
-    entity: graph_pb2.Entity, content: bool, links: list[Link] | None = None
+    entity: graph_pb2.Entity,
+    content: bool,
+    links: list[Link] | None = None,
+    size: int | None = None,
 ) -> Entity:
     props = decode_props(entity.props)
     data = entity.content if content else None
-    return Entity(entity.id, entity.type, props, data, entity.kept, links)
+    return Entity(
+        entity.id, entity.type, props, data, entity.kept, links, size if data is None else len(data)
+    )
 
 
 def decode_link(link: graph_pb2.Link) -> Link:
@@ -169,7 +176,9 @@ def content_bytes(value: object) -> bytes:
         raise refusal("content", value, "bytes")
     content = bytes(value)
     if len(content) > _CONTENT_BYTES_MAX:
-        raise InvalidArgument(f"content of {len(content)} bytes is over the 16 MiB limit; split it")
+        raise InvalidArgument(
+            f"content of {len(content)} bytes is over the 16 MiB limit; write it with Branch.open"
+        )
     return content
 
 
@@ -177,6 +186,13 @@ def whole(what: str, value: Any, least: int, most: int = INTEGER_MAX) -> int:
     if isinstance(value, bool) or not hasattr(value, "__index__") or not least <= value <= most:
         raise refusal(what, value, f"an int from {least} to {most}")
     return operator.index(value)
+
+
+def bound(what: str, value: Any) -> int:
+    """One end of a slice, which may be any int."""
+    if isinstance(value, bool) or not hasattr(value, "__index__"):
+        raise refusal(what, value, "an int, or None")
+    return max(-INTEGER_MAX, min(operator.index(value), INTEGER_MAX))
 
 
 def seconds(what: str, value: object) -> float:

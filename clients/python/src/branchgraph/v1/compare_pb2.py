@@ -11,10 +11,11 @@ from google.protobuf import symbol_database as _symbol_database
 _sym_db = _symbol_database.Default()
 
 
+from branchgraph.v1 import files_pb2 as branchgraph_dot_v1_dot_files__pb2
 from branchgraph.v1 import graph_pb2 as branchgraph_dot_v1_dot_graph__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1c\x62ranchgraph/v1/compare.proto\x12\x0e\x62ranchgraph.v1\x1a\x1a\x62ranchgraph/v1/graph.proto\"0\n\x10SnapshotsRequest\x12\x10\n\x08\x62ranches\x18\x01 \x03(\t\x12\n\n\x02\x61t\x18\x02 \x01(\x03\")\n\x08Snapshot\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\r\x12\r\n\x05stamp\x18\x02 \x01(\x03\"v\n\rNamedSnapshot\x12\x0c\n\x04name\x18\x01 \x01(\t\x12*\n\x08snapshot\x18\x02 \x01(\x0b\x32\x18.branchgraph.v1.Snapshot\x12+\n\tancestors\x18\x03 \x03(\x0b\x32\x18.branchgraph.v1.Snapshot\"@\n\x0cSnapshotList\x12\x30\n\tsnapshots\x18\x01 \x03(\x0b\x32\x1d.branchgraph.v1.NamedSnapshot\"0\n\x05Range\x12\x0c\n\x04\x66rom\x18\x01 \x01(\x0c\x12\n\n\x02to\x18\x02 \x01(\x0c\x12\r\n\x05\x63\x61rry\x18\x03 \x01(\x0c\"\xf4\x01\n\x0bPageRequest\x12&\n\x04\x66rom\x18\x01 \x01(\x0b\x32\x18.branchgraph.v1.Snapshot\x12$\n\x02to\x18\x02 \x01(\x0b\x32\x18.branchgraph.v1.Snapshot\x12$\n\x05range\x18\x03 \x01(\x0b\x32\x15.branchgraph.v1.Range\x12\r\n\x05limit\x18\x04 \x01(\r\x12\x0c\n\x04keep\x18\x05 \x01(\x03\x12\'\n\x04only\x18\x06 \x01(\x0b\x32\x19.branchgraph.v1.Selection\x12+\n\talso_from\x18\x46 \x03(\x0b\x32\x18.branchgraph.v1.Snapshot\")\n\tSelection\x12\r\n\x05types\x18\x01 \x03(\t\x12\r\n\x05props\x18\x02 \x03(\t\"\x8e\x01\n\x0b\x45ntityState\x12\x0c\n\x04type\x18\x01 \x01(\t\x12#\n\x05props\x18\x02 \x03(\x0b\x32\x14.branchgraph.v1.Prop\x12\x14\n\x0c\x63ontent_size\x18\x03 \x01(\r\x12\x14\n\x0c\x63ontent_hash\x18\x04 \x01(\x0c\x12\x0c\n\x04kept\x18\x05 \x01(\x08\x12\x12\n\nsummarized\x18\x06 \x01(\x08\"s\n\x0c\x45ntityChange\x12\n\n\x02id\x18\x01 \x01(\t\x12+\n\x06\x62\x65\x66ore\x18\x02 \x01(\x0b\x32\x1b.branchgraph.v1.EntityState\x12*\n\x05\x61\x66ter\x18\x03 \x01(\x0b\x32\x1b.branchgraph.v1.EntityState\"W\n\nLinkChange\x12$\n\x06\x62\x65\x66ore\x18\x01 \x01(\x0b\x32\x14.branchgraph.v1.Link\x12#\n\x05\x61\x66ter\x18\x02 \x01(\x0b\x32\x14.branchgraph.v1.Link\"\x8a\x01\n\x08\x44iffPage\x12.\n\x08\x65ntities\x18\x01 \x03(\x0b\x32\x1c.branchgraph.v1.EntityChange\x12)\n\x05links\x18\x02 \x03(\x0b\x32\x1a.branchgraph.v1.LinkChange\x12#\n\x04rest\x18\x03 \x01(\x0b\x32\x15.branchgraph.v1.Range\"m\n\nDigestPage\x12\x0c\n\x04high\x18\x01 \x01(\x06\x12\x0b\n\x03low\x18\x02 \x01(\x06\x12\x10\n\x08\x65ntities\x18\x03 \x01(\x12\x12\r\n\x05links\x18\x04 \x01(\x12\x12#\n\x04rest\x18\x05 \x01(\x0b\x32\x15.branchgraph.v1.Range\"h\n\tCheckPage\x12\x10\n\x08problems\x18\x01 \x03(\t\x12\x13\n\x0bunreachable\x18\x02 \x03(\t\x12\x0f\n\x07records\x18\x03 \x01(\x04\x12#\n\x04rest\x18\x04 \x01(\x0b\x32\x15.branchgraph.v1.Range\"K\n\x0eHistoryRequest\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\t\x12\r\n\x05limit\x18\x03 \x01(\r\x12\x0e\n\x06\x62\x65\x66ore\x18\x04 \x01(\x03\"\xa1\x01\n\x08Revision\x12\r\n\x05stamp\x18\x01 \x01(\x03\x12\x13\n\x0bunix_millis\x18\x02 \x01(\x03\x12\x13\n\x0bunix_micros\x18\x0f \x01(\x03\x12\x0e\n\x06\x62ranch\x18\x03 \x01(\t\x12,\n\x06\x63hange\x18\x04 \x01(\x0b\x32\x1c.branchgraph.v1.EntityChange\x12\x0e\n\x06\x61uthor\x18\x05 \x01(\t\x12\x0e\n\x06\x66olded\x18\x06 \x01(\x08\"F\n\tRevisions\x12+\n\trevisions\x18\x01 \x03(\x0b\x32\x18.branchgraph.v1.Revision\x12\x0c\n\x04more\x18\x02 \x01(\x08\"L\n\x0cTableRequest\x12\x10\n\x08\x62ranches\x18\x01 \x03(\t\x12\x0b\n\x03ids\x18\x02 \x03(\t\x12\r\n\x05props\x18\x03 \x03(\t\x12\x0e\n\x06\x63ursor\x18\x04 \x01(\t\"i\n\x08TableRow\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\r\n\x05stamp\x18\x02 \x01(\x03\x12\n\n\x02id\x18\x03 \x01(\t\x12\r\n\x05\x66ound\x18\x04 \x01(\x08\x12#\n\x05props\x18\x05 \x03(\x0b\x32\x14.branchgraph.v1.Prop\"C\n\tTablePage\x12&\n\x04rows\x18\x01 \x03(\x0b\x32\x18.branchgraph.v1.TableRow\x12\x0e\n\x06\x63ursor\x18\x02 \x01(\t2\x92\x04\n\x07\x43ompare\x12P\n\tSnapshots\x12 .branchgraph.v1.SnapshotsRequest\x1a\x1c.branchgraph.v1.SnapshotList\"\x03\x90\x02\x01\x12\x42\n\x04\x44iff\x12\x1b.branchgraph.v1.PageRequest\x1a\x18.branchgraph.v1.DiffPage\"\x03\x90\x02\x01\x12\x46\n\x06\x44igest\x12\x1b.branchgraph.v1.PageRequest\x1a\x1a.branchgraph.v1.DigestPage\"\x03\x90\x02\x01\x12I\n\nCheckGraph\x12\x1b.branchgraph.v1.PageRequest\x1a\x19.branchgraph.v1.CheckPage\"\x03\x90\x02\x01\x12L\n\rCheckReplicas\x12\x1b.branchgraph.v1.PageRequest\x1a\x19.branchgraph.v1.CheckPage\"\x03\x90\x02\x01\x12I\n\x07History\x12\x1e.branchgraph.v1.HistoryRequest\x1a\x19.branchgraph.v1.Revisions\"\x03\x90\x02\x01\x12\x45\n\x05Table\x12\x1c.branchgraph.v1.TableRequest\x1a\x19.branchgraph.v1.TablePage\"\x03\x90\x02\x01\x42%\n\x13org.branchgraph.apiB\x0c\x43ompareProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1c\x62ranchgraph/v1/compare.proto\x12\x0e\x62ranchgraph.v1\x1a\x1a\x62ranchgraph/v1/files.proto\x1a\x1a\x62ranchgraph/v1/graph.proto\"0\n\x10SnapshotsRequest\x12\x10\n\x08\x62ranches\x18\x01 \x03(\t\x12\n\n\x02\x61t\x18\x02 \x01(\x03\")\n\x08Snapshot\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\r\x12\r\n\x05stamp\x18\x02 \x01(\x03\"v\n\rNamedSnapshot\x12\x0c\n\x04name\x18\x01 \x01(\t\x12*\n\x08snapshot\x18\x02 \x01(\x0b\x32\x18.branchgraph.v1.Snapshot\x12+\n\tancestors\x18\x03 \x03(\x0b\x32\x18.branchgraph.v1.Snapshot\"@\n\x0cSnapshotList\x12\x30\n\tsnapshots\x18\x01 \x03(\x0b\x32\x1d.branchgraph.v1.NamedSnapshot\"0\n\x05Range\x12\x0c\n\x04\x66rom\x18\x01 \x01(\x0c\x12\n\n\x02to\x18\x02 \x01(\x0c\x12\r\n\x05\x63\x61rry\x18\x03 \x01(\x0c\"\xf4\x01\n\x0bPageRequest\x12&\n\x04\x66rom\x18\x01 \x01(\x0b\x32\x18.branchgraph.v1.Snapshot\x12$\n\x02to\x18\x02 \x01(\x0b\x32\x18.branchgraph.v1.Snapshot\x12$\n\x05range\x18\x03 \x01(\x0b\x32\x15.branchgraph.v1.Range\x12\r\n\x05limit\x18\x04 \x01(\r\x12\x0c\n\x04keep\x18\x05 \x01(\x03\x12\'\n\x04only\x18\x06 \x01(\x0b\x32\x19.branchgraph.v1.Selection\x12+\n\talso_from\x18\x46 \x03(\x0b\x32\x18.branchgraph.v1.Snapshot\")\n\tSelection\x12\r\n\x05types\x18\x01 \x03(\t\x12\r\n\x05props\x18\x02 \x03(\t\"\x8e\x01\n\x0b\x45ntityState\x12\x0c\n\x04type\x18\x01 \x01(\t\x12#\n\x05props\x18\x02 \x03(\x0b\x32\x14.branchgraph.v1.Prop\x12\x14\n\x0c\x63ontent_size\x18\x03 \x01(\x04\x12\x14\n\x0c\x63ontent_hash\x18\x04 \x01(\x0c\x12\x0c\n\x04kept\x18\x05 \x01(\x08\x12\x12\n\nsummarized\x18\x06 \x01(\x08\"\xa0\x01\n\x0c\x45ntityChange\x12\n\n\x02id\x18\x01 \x01(\t\x12+\n\x06\x62\x65\x66ore\x18\x02 \x01(\x0b\x32\x1b.branchgraph.v1.EntityState\x12*\n\x05\x61\x66ter\x18\x03 \x01(\x0b\x32\x1b.branchgraph.v1.EntityState\x12+\n\x06\x61rrays\x18\x32 \x03(\x0b\x32\x1b.branchgraph.v1.ArrayChange\"W\n\nLinkChange\x12$\n\x06\x62\x65\x66ore\x18\x01 \x01(\x0b\x32\x14.branchgraph.v1.Link\x12#\n\x05\x61\x66ter\x18\x02 \x01(\x0b\x32\x14.branchgraph.v1.Link\"\x8a\x01\n\x08\x44iffPage\x12.\n\x08\x65ntities\x18\x01 \x03(\x0b\x32\x1c.branchgraph.v1.EntityChange\x12)\n\x05links\x18\x02 \x03(\x0b\x32\x1a.branchgraph.v1.LinkChange\x12#\n\x04rest\x18\x03 \x01(\x0b\x32\x15.branchgraph.v1.Range\"m\n\nDigestPage\x12\x0c\n\x04high\x18\x01 \x01(\x06\x12\x0b\n\x03low\x18\x02 \x01(\x06\x12\x10\n\x08\x65ntities\x18\x03 \x01(\x12\x12\r\n\x05links\x18\x04 \x01(\x12\x12#\n\x04rest\x18\x05 \x01(\x0b\x32\x15.branchgraph.v1.Range\"h\n\tCheckPage\x12\x10\n\x08problems\x18\x01 \x03(\t\x12\x13\n\x0bunreachable\x18\x02 \x03(\t\x12\x0f\n\x07records\x18\x03 \x01(\x04\x12#\n\x04rest\x18\x04 \x01(\x0b\x32\x15.branchgraph.v1.Range\"K\n\x0eHistoryRequest\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\t\x12\r\n\x05limit\x18\x03 \x01(\r\x12\x0e\n\x06\x62\x65\x66ore\x18\x04 \x01(\x03\"\xa1\x01\n\x08Revision\x12\r\n\x05stamp\x18\x01 \x01(\x03\x12\x13\n\x0bunix_millis\x18\x02 \x01(\x03\x12\x13\n\x0bunix_micros\x18\x0f \x01(\x03\x12\x0e\n\x06\x62ranch\x18\x03 \x01(\t\x12,\n\x06\x63hange\x18\x04 \x01(\x0b\x32\x1c.branchgraph.v1.EntityChange\x12\x0e\n\x06\x61uthor\x18\x05 \x01(\t\x12\x0e\n\x06\x66olded\x18\x06 \x01(\x08\"F\n\tRevisions\x12+\n\trevisions\x18\x01 \x03(\x0b\x32\x18.branchgraph.v1.Revision\x12\x0c\n\x04more\x18\x02 \x01(\x08\"L\n\x0cTableRequest\x12\x10\n\x08\x62ranches\x18\x01 \x03(\t\x12\x0b\n\x03ids\x18\x02 \x03(\t\x12\r\n\x05props\x18\x03 \x03(\t\x12\x0e\n\x06\x63ursor\x18\x04 \x01(\t\"i\n\x08TableRow\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\r\n\x05stamp\x18\x02 \x01(\x03\x12\n\n\x02id\x18\x03 \x01(\t\x12\r\n\x05\x66ound\x18\x04 \x01(\x08\x12#\n\x05props\x18\x05 \x03(\x0b\x32\x14.branchgraph.v1.Prop\"C\n\tTablePage\x12&\n\x04rows\x18\x01 \x03(\x0b\x32\x18.branchgraph.v1.TableRow\x12\x0e\n\x06\x63ursor\x18\x02 \x01(\t2\x92\x04\n\x07\x43ompare\x12P\n\tSnapshots\x12 .branchgraph.v1.SnapshotsRequest\x1a\x1c.branchgraph.v1.SnapshotList\"\x03\x90\x02\x01\x12\x42\n\x04\x44iff\x12\x1b.branchgraph.v1.PageRequest\x1a\x18.branchgraph.v1.DiffPage\"\x03\x90\x02\x01\x12\x46\n\x06\x44igest\x12\x1b.branchgraph.v1.PageRequest\x1a\x1a.branchgraph.v1.DigestPage\"\x03\x90\x02\x01\x12I\n\nCheckGraph\x12\x1b.branchgraph.v1.PageRequest\x1a\x19.branchgraph.v1.CheckPage\"\x03\x90\x02\x01\x12L\n\rCheckReplicas\x12\x1b.branchgraph.v1.PageRequest\x1a\x19.branchgraph.v1.CheckPage\"\x03\x90\x02\x01\x12I\n\x07History\x12\x1e.branchgraph.v1.HistoryRequest\x1a\x19.branchgraph.v1.Revisions\"\x03\x90\x02\x01\x12\x45\n\x05Table\x12\x1c.branchgraph.v1.TableRequest\x1a\x19.branchgraph.v1.TablePage\"\x03\x90\x02\x01\x42%\n\x13org.branchgraph.apiB\x0c\x43ompareProtoP\x01\x62\x06proto3')
 
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, globals())
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'branchgraph.v1.compare_pb2', globals())
@@ -36,44 +37,44 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   _COMPARE.methods_by_name['History']._serialized_options = b'\220\002\001'
   _COMPARE.methods_by_name['Table']._options = None
   _COMPARE.methods_by_name['Table']._serialized_options = b'\220\002\001'
-  _SNAPSHOTSREQUEST._serialized_start=76
-  _SNAPSHOTSREQUEST._serialized_end=124
-  _SNAPSHOT._serialized_start=126
-  _SNAPSHOT._serialized_end=167
-  _NAMEDSNAPSHOT._serialized_start=169
-  _NAMEDSNAPSHOT._serialized_end=287
-  _SNAPSHOTLIST._serialized_start=289
-  _SNAPSHOTLIST._serialized_end=353
-  _RANGE._serialized_start=355
-  _RANGE._serialized_end=403
-  _PAGEREQUEST._serialized_start=406
-  _PAGEREQUEST._serialized_end=650
-  _SELECTION._serialized_start=652
-  _SELECTION._serialized_end=693
-  _ENTITYSTATE._serialized_start=696
-  _ENTITYSTATE._serialized_end=838
-  _ENTITYCHANGE._serialized_start=840
-  _ENTITYCHANGE._serialized_end=955
-  _LINKCHANGE._serialized_start=957
-  _LINKCHANGE._serialized_end=1044
-  _DIFFPAGE._serialized_start=1047
-  _DIFFPAGE._serialized_end=1185
-  _DIGESTPAGE._serialized_start=1187
-  _DIGESTPAGE._serialized_end=1296
-  _CHECKPAGE._serialized_start=1298
-  _CHECKPAGE._serialized_end=1402
-  _HISTORYREQUEST._serialized_start=1404
-  _HISTORYREQUEST._serialized_end=1479
-  _REVISION._serialized_start=1482
-  _REVISION._serialized_end=1643
-  _REVISIONS._serialized_start=1645
-  _REVISIONS._serialized_end=1715
-  _TABLEREQUEST._serialized_start=1717
-  _TABLEREQUEST._serialized_end=1793
-  _TABLEROW._serialized_start=1795
-  _TABLEROW._serialized_end=1900
-  _TABLEPAGE._serialized_start=1902
-  _TABLEPAGE._serialized_end=1969
-  _COMPARE._serialized_start=1972
-  _COMPARE._serialized_end=2502
+  _SNAPSHOTSREQUEST._serialized_start=104
+  _SNAPSHOTSREQUEST._serialized_end=152
+  _SNAPSHOT._serialized_start=154
+  _SNAPSHOT._serialized_end=195
+  _NAMEDSNAPSHOT._serialized_start=197
+  _NAMEDSNAPSHOT._serialized_end=315
+  _SNAPSHOTLIST._serialized_start=317
+  _SNAPSHOTLIST._serialized_end=381
+  _RANGE._serialized_start=383
+  _RANGE._serialized_end=431
+  _PAGEREQUEST._serialized_start=434
+  _PAGEREQUEST._serialized_end=678
+  _SELECTION._serialized_start=680
+  _SELECTION._serialized_end=721
+  _ENTITYSTATE._serialized_start=724
+  _ENTITYSTATE._serialized_end=866
+  _ENTITYCHANGE._serialized_start=869
+  _ENTITYCHANGE._serialized_end=1029
+  _LINKCHANGE._serialized_start=1031
+  _LINKCHANGE._serialized_end=1118
+  _DIFFPAGE._serialized_start=1121
+  _DIFFPAGE._serialized_end=1259
+  _DIGESTPAGE._serialized_start=1261
+  _DIGESTPAGE._serialized_end=1370
+  _CHECKPAGE._serialized_start=1372
+  _CHECKPAGE._serialized_end=1476
+  _HISTORYREQUEST._serialized_start=1478
+  _HISTORYREQUEST._serialized_end=1553
+  _REVISION._serialized_start=1556
+  _REVISION._serialized_end=1717
+  _REVISIONS._serialized_start=1719
+  _REVISIONS._serialized_end=1789
+  _TABLEREQUEST._serialized_start=1791
+  _TABLEREQUEST._serialized_end=1867
+  _TABLEROW._serialized_start=1869
+  _TABLEROW._serialized_end=1974
+  _TABLEPAGE._serialized_start=1976
+  _TABLEPAGE._serialized_end=2043
+  _COMPARE._serialized_start=2046
+  _COMPARE._serialized_end=2576
 # @@protoc_insertion_point(module_scope)

@@ -1,3 +1,4 @@
+from branchgraph.v1 import files_pb2 as _files_pb2
 from branchgraph.v1 import graph_pb2 as _graph_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf import descriptor as _descriptor
@@ -43,14 +44,16 @@ class DigestPage(_message.Message):
     def __init__(self, high: _Optional[int] = ..., low: _Optional[int] = ..., entities: _Optional[int] = ..., links: _Optional[int] = ..., rest: _Optional[_Union[Range, _Mapping]] = ...) -> None: ...
 
 class EntityChange(_message.Message):
-    __slots__ = ["after", "before", "id"]
+    __slots__ = ["after", "arrays", "before", "id"]
     AFTER_FIELD_NUMBER: _ClassVar[int]
+    ARRAYS_FIELD_NUMBER: _ClassVar[int]
     BEFORE_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     after: EntityState
+    arrays: _containers.RepeatedCompositeFieldContainer[_files_pb2.ArrayChange]
     before: EntityState
     id: str
-    def __init__(self, id: _Optional[str] = ..., before: _Optional[_Union[EntityState, _Mapping]] = ..., after: _Optional[_Union[EntityState, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[str] = ..., before: _Optional[_Union[EntityState, _Mapping]] = ..., after: _Optional[_Union[EntityState, _Mapping]] = ..., arrays: _Optional[_Iterable[_Union[_files_pb2.ArrayChange, _Mapping]]] = ...) -> None: ...
 
 class EntityState(_message.Message):
     __slots__ = ["content_hash", "content_size", "kept", "props", "summarized", "type"]

@@ -1,3 +1,4 @@
+from branchgraph.v1 import files_pb2 as _files_pb2
 from branchgraph.v1 import frames_pb2 as _frames_pb2
 from branchgraph.v1 import graph_pb2 as _graph_pb2
 from branchgraph.v1 import query_pb2 as _query_pb2
@@ -91,8 +92,9 @@ class Condition(_message.Message):
     def __init__(self, id: _Optional[str] = ..., prop: _Optional[str] = ..., at_least: _Optional[_Union[_graph_pb2.Value, _Mapping]] = ..., at_most: _Optional[_Union[_graph_pb2.Value, _Mapping]] = ..., equal_to: _Optional[_Union[_graph_pb2.Value, _Mapping]] = ...) -> None: ...
 
 class Edit(_message.Message):
-    __slots__ = ["add", "create", "delete", "detach", "keep", "link", "put", "release", "require", "set", "set_content", "set_frame", "sets_content", "sets_type", "unlink"]
+    __slots__ = ["add", "chunks", "create", "delete", "detach", "keep", "link", "put", "release", "require", "set", "set_content", "set_frame", "sets_content", "sets_type", "unlink"]
     ADD_FIELD_NUMBER: _ClassVar[int]
+    CHUNKS_FIELD_NUMBER: _ClassVar[int]
     CREATE_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
     DETACH_FIELD_NUMBER: _ClassVar[int]
@@ -108,6 +110,7 @@ class Edit(_message.Message):
     SET_FRAME_FIELD_NUMBER: _ClassVar[int]
     UNLINK_FIELD_NUMBER: _ClassVar[int]
     add: SetProps
+    chunks: _files_pb2.EditChunks
     create: _graph_pb2.Entity
     delete: str
     detach: bool
@@ -122,7 +125,7 @@ class Edit(_message.Message):
     sets_content: bool
     sets_type: bool
     unlink: _graph_pb2.Link
-    def __init__(self, create: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., set: _Optional[_Union[SetProps, _Mapping]] = ..., set_content: _Optional[_Union[SetContent, _Mapping]] = ..., link: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., unlink: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., delete: _Optional[str] = ..., add: _Optional[_Union[SetProps, _Mapping]] = ..., put: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., keep: _Optional[str] = ..., release: _Optional[str] = ..., require: _Optional[_Union[Condition, _Mapping]] = ..., set_frame: _Optional[_Union[_frames_pb2.Frame, _Mapping]] = ..., detach: bool = ..., sets_content: bool = ..., sets_type: bool = ...) -> None: ...
+    def __init__(self, create: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., set: _Optional[_Union[SetProps, _Mapping]] = ..., set_content: _Optional[_Union[SetContent, _Mapping]] = ..., link: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., unlink: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., delete: _Optional[str] = ..., add: _Optional[_Union[SetProps, _Mapping]] = ..., put: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., keep: _Optional[str] = ..., release: _Optional[str] = ..., require: _Optional[_Union[Condition, _Mapping]] = ..., set_frame: _Optional[_Union[_frames_pb2.Frame, _Mapping]] = ..., chunks: _Optional[_Union[_files_pb2.EditChunks, _Mapping]] = ..., detach: bool = ..., sets_content: bool = ..., sets_type: bool = ...) -> None: ...
 
 class Entities(_message.Message):
     __slots__ = ["cursor", "found", "props_cursor"]
@@ -135,14 +138,16 @@ class Entities(_message.Message):
     def __init__(self, found: _Optional[_Iterable[_Union[Found, _Mapping]]] = ..., cursor: _Optional[bytes] = ..., props_cursor: _Optional[bytes] = ...) -> None: ...
 
 class Found(_message.Message):
-    __slots__ = ["changes", "entity", "links"]
+    __slots__ = ["changes", "content_size", "entity", "links"]
     CHANGES_FIELD_NUMBER: _ClassVar[int]
+    CONTENT_SIZE_FIELD_NUMBER: _ClassVar[int]
     ENTITY_FIELD_NUMBER: _ClassVar[int]
     LINKS_FIELD_NUMBER: _ClassVar[int]
     changes: LinkChanges
+    content_size: int
     entity: _graph_pb2.Entity
     links: LinkPage
-    def __init__(self, entity: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ..., changes: _Optional[_Union[LinkChanges, _Mapping]] = ...) -> None: ...
+    def __init__(self, entity: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ..., changes: _Optional[_Union[LinkChanges, _Mapping]] = ..., content_size: _Optional[int] = ...) -> None: ...
 
 class Get(_message.Message):
     __slots__ = ["content", "held", "ids", "links", "props_cursor"]
@@ -243,10 +248,11 @@ class Replies(_message.Message):
     def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., now: _Optional[int] = ..., draining: bool = ..., cut_off: bool = ..., nodes: _Optional[_Iterable[str]] = ..., partners: _Optional[_Iterable[str]] = ..., cold: bool = ..., queued_millis: _Optional[int] = ..., shut_out: _Optional[_Union[ShutOutNodes, _Mapping]] = ..., end: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ...) -> None: ...
 
 class Reply(_message.Message):
-    __slots__ = ["better_lane", "better_node", "committed", "entities", "frame", "id", "ids", "links", "links_version", "problem", "query", "read_set", "snapshot", "snapshot_age_millis", "snapshot_may_trail", "stretches"]
+    __slots__ = ["better_lane", "better_node", "committed", "content", "entities", "frame", "id", "ids", "links", "links_version", "problem", "query", "read_set", "snapshot", "snapshot_age_millis", "snapshot_may_trail", "stretches"]
     BETTER_LANE_FIELD_NUMBER: _ClassVar[int]
     BETTER_NODE_FIELD_NUMBER: _ClassVar[int]
     COMMITTED_FIELD_NUMBER: _ClassVar[int]
+    CONTENT_FIELD_NUMBER: _ClassVar[int]
     ENTITIES_FIELD_NUMBER: _ClassVar[int]
     FRAME_FIELD_NUMBER: _ClassVar[int]
     IDS_FIELD_NUMBER: _ClassVar[int]
@@ -263,6 +269,7 @@ class Reply(_message.Message):
     better_lane: int
     better_node: str
     committed: Committed
+    content: _files_pb2.ContentRange
     entities: Entities
     frame: _frames_pb2.FramePage
     id: int
@@ -276,12 +283,13 @@ class Reply(_message.Message):
     snapshot_age_millis: int
     snapshot_may_trail: bool
     stretches: _containers.RepeatedCompositeFieldContainer[Stretch]
-    def __init__(self, id: _Optional[int] = ..., snapshot: _Optional[int] = ..., snapshot_age_millis: _Optional[int] = ..., snapshot_may_trail: bool = ..., read_set: _Optional[bytes] = ..., better_node: _Optional[str] = ..., stretches: _Optional[_Iterable[_Union[Stretch, _Mapping]]] = ..., better_lane: _Optional[int] = ..., links_version: _Optional[_Union[LinksVersion, _Mapping]] = ..., problem: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ..., entities: _Optional[_Union[Entities, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ..., ids: _Optional[_Union[IdPage, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ..., frame: _Optional[_Union[_frames_pb2.FramePage, _Mapping]] = ..., query: _Optional[_Union[_query_pb2.QueryPage, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., snapshot: _Optional[int] = ..., snapshot_age_millis: _Optional[int] = ..., snapshot_may_trail: bool = ..., read_set: _Optional[bytes] = ..., better_node: _Optional[str] = ..., stretches: _Optional[_Iterable[_Union[Stretch, _Mapping]]] = ..., better_lane: _Optional[int] = ..., links_version: _Optional[_Union[LinksVersion, _Mapping]] = ..., problem: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ..., entities: _Optional[_Union[Entities, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ..., ids: _Optional[_Union[IdPage, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ..., frame: _Optional[_Union[_frames_pb2.FramePage, _Mapping]] = ..., query: _Optional[_Union[_query_pb2.QueryPage, _Mapping]] = ..., content: _Optional[_Union[_files_pb2.ContentRange, _Mapping]] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ["begin", "commit", "edits", "edits_seen", "frame", "get", "id", "last", "links", "query", "resolve", "rollback", "scan", "snapshot_unseen", "timeout_millis", "transaction", "traverse"]
+    __slots__ = ["begin", "commit", "content", "edits", "edits_seen", "frame", "get", "id", "last", "links", "query", "resolve", "rollback", "scan", "snapshot_unseen", "timeout_millis", "transaction", "traverse"]
     BEGIN_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
+    CONTENT_FIELD_NUMBER: _ClassVar[int]
     EDITS_FIELD_NUMBER: _ClassVar[int]
     EDITS_SEEN_FIELD_NUMBER: _ClassVar[int]
     FRAME_FIELD_NUMBER: _ClassVar[int]
@@ -299,6 +307,7 @@ class Request(_message.Message):
     TRAVERSE_FIELD_NUMBER: _ClassVar[int]
     begin: Begin
     commit: Commit
+    content: _files_pb2.ReadContent
     edits: _containers.RepeatedCompositeFieldContainer[Edit]
     edits_seen: int
     frame: _frames_pb2.ReadFrame
@@ -314,7 +323,7 @@ class Request(_message.Message):
     timeout_millis: int
     transaction: int
     traverse: Traverse
-    def __init__(self, id: _Optional[int] = ..., transaction: _Optional[int] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., edits: _Optional[_Iterable[_Union[Edit, _Mapping]]] = ..., timeout_millis: _Optional[int] = ..., last: bool = ..., edits_seen: _Optional[int] = ..., snapshot_unseen: bool = ..., get: _Optional[_Union[Get, _Mapping]] = ..., links: _Optional[_Union[ListLinks, _Mapping]] = ..., traverse: _Optional[_Union[Traverse, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., rollback: _Optional[_Union[Rollback, _Mapping]] = ..., resolve: _Optional[_Union[Resolve, _Mapping]] = ..., frame: _Optional[_Union[_frames_pb2.ReadFrame, _Mapping]] = ..., query: _Optional[_Union[_query_pb2.Query, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., transaction: _Optional[int] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., edits: _Optional[_Iterable[_Union[Edit, _Mapping]]] = ..., timeout_millis: _Optional[int] = ..., last: bool = ..., edits_seen: _Optional[int] = ..., snapshot_unseen: bool = ..., get: _Optional[_Union[Get, _Mapping]] = ..., links: _Optional[_Union[ListLinks, _Mapping]] = ..., traverse: _Optional[_Union[Traverse, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., rollback: _Optional[_Union[Rollback, _Mapping]] = ..., resolve: _Optional[_Union[Resolve, _Mapping]] = ..., frame: _Optional[_Union[_frames_pb2.ReadFrame, _Mapping]] = ..., query: _Optional[_Union[_query_pb2.Query, _Mapping]] = ..., content: _Optional[_Union[_files_pb2.ReadContent, _Mapping]] = ...) -> None: ...
 
 class Requests(_message.Message):
     __slots__ = ["now", "patient", "pipelined", "requests"]

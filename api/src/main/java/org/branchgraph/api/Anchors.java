@@ -19,6 +19,7 @@ public final class Anchors {
       case RELEASE -> edit.getRelease();
       case REQUIRE -> edit.getRequire().getId();
       case SET_FRAME -> edit.getSetFrame().getIdsList().stream().findFirst().orElse("");
+      case CHUNKS -> edit.getChunks().getId();
       case KIND_NOT_SET -> "";
     };
   }

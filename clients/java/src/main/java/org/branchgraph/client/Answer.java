@@ -3,6 +3,7 @@ package org.branchgraph.client;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.branchgraph.api.Committed;
+import org.branchgraph.api.ContentRange;
 import org.branchgraph.api.IdPage;
 import org.branchgraph.api.LinksVersion;
 import org.branchgraph.api.Problem;
@@ -43,6 +44,7 @@ final class Answer {
   Links links = Links.NONE;
   @Nullable LinksVersion linksVersion;
   QueryPage query = QueryPage.getDefaultInstance();
+  @Nullable ContentRange content;
   IdPage ids = IdPage.getDefaultInstance();
 
   long stamp() {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.branchgraph.api.Committed;
+import org.branchgraph.api.ContentRange;
 import org.branchgraph.api.IdPage;
 import org.branchgraph.api.LinksVersion;
 import org.branchgraph.api.Problem;
@@ -104,6 +105,7 @@ final class AnswerDecoder {
         case 15 << 3 | SIZED -> answer.query = generated(QueryPage.parser());
         case 16 << 3 | NUMBER -> answer.snapshotMayTrail = in.readBool();
         case 17 << 3 | SIZED -> answer.readSet = ByteString.copyFrom(in.readByteArray());
+        case 50 << 3 | SIZED -> answer.content = generated(ContentRange.parser());
         default -> in.skipField(tag);
       }
     }

@@ -183,6 +183,20 @@ public final class Branch {
     return query(Query.of(text, parameters));
   }
 
+  /** Begins a file of any size, which {@link FileOutput#commit} makes the entity's content. */
+  public FileOutput createFile(String id) {
+    return new FileOutput(this, id);
+  }
+
+  /** Opens a file, or any entity's content, with every commit acknowledged so far. */
+  public FileInput openFile(String id) {
+    return openFile(id, latestStamp());
+  }
+
+  public FileInput openFile(String id, long at) {
+    return new FileInput(this, id, at);
+  }
+
   /** Reads an entity and its outgoing links weakly, in one request. */
   public Optional<LinkedEntity> read(String id, boolean content) {
     return Futures.await(() -> readAsync(id, content));
@@ -250,7 +264,7 @@ public final class Branch {
             .setParentGeneration(info.getGeneration())
             .setAt(at);
     names.forEach(name -> request.addNames(Values.text("a branch's name", name)));
-    request.setTtlMillis(millis(timeToLive)).putAllLabels(Labels.ofForks(labels));
+    request.setTtlMillis(Edits.timeToLiveMillis(timeToLive)).putAllLabels(Labels.ofForks(labels));
     var method =
         request.getLabelsCount() == 0
             ? BranchesGrpc.getForkMethod()
@@ -294,7 +308,7 @@ public final class Branch {
 
   /** Has the branch deleted this long from now, or never if it is zero. */
   public void setTimeToLive(Duration timeToLive) {
-    alter(AlterBranchRequest.newBuilder().setTtlMillis(millis(timeToLive)));
+    alter(AlterBranchRequest.newBuilder().setTtlMillis(Edits.timeToLiveMillis(timeToLive)));
   }
 
   /** Lets only these users write the branch. An empty list lifts the protection. */
@@ -580,12 +594,5 @@ public final class Branch {
       throw new InvalidArgumentException(stamp + " is no stamp; use one that a commit returned");
     }
     return stamp;
-  }
-
-  private static long millis(Duration timeToLive) {
-    if (timeToLive.isNegative()) {
-      throw new InvalidArgumentException("the time to live is negative; give zero for never");
-    }
-    return timeToLive.plusNanos(999_999).toMillis();
   }
 }

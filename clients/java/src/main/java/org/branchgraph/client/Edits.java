@@ -1,6 +1,7 @@
 package org.branchgraph.client;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -84,5 +85,12 @@ final class Edits {
 
   static SetProps.Builder props(String id, Map<String, ? extends @Nullable Object> props) {
     return SetProps.newBuilder().setId(id(id)).addAllProps(Values.encode(props));
+  }
+
+  static long timeToLiveMillis(Duration timeToLive) {
+    if (timeToLive.isNegative()) {
+      throw new InvalidArgumentException("the time to live is negative; give zero for never");
+    }
+    return timeToLive.plusNanos(999_999).toMillis();
   }
 }

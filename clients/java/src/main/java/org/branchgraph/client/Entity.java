@@ -7,7 +7,8 @@ import java.util.Map;
  * An entity as it was read.
  *
  * @param props see {@link Values} for their types
- * @param content empty unless it was asked for
+ * @param content empty unless it was asked for. A file of over 1 MiB has a short note in its place:
+ *     read that with {@link Transaction#readContent} or {@link Branch#openFile}
  * @param kept whether it is a root of its own: see {@link Transaction#keep}
  */
 public record Entity(

@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.branchgraph.api.ContentRange;
 import org.branchgraph.api.Get;
 import org.branchgraph.api.ListLinks;
+import org.branchgraph.api.ReadContent;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Scan;
 import org.branchgraph.api.Traverse;
@@ -32,6 +34,33 @@ final class Reads {
               List<String> rest = ids.subList(answer.found.size(), ids.size());
               return new Page<>(
                   answer.found, rest.isEmpty() ? null : () -> get(rest, content, links));
+            });
+  }
+
+  /** The first bytes of a range of content. */
+  CompletableFuture<ContentRange> range(String id, long start, long end) {
+    var wanted = ReadContent.newBuilder().setId(Edits.id(id)).setStart(start).setEnd(end);
+    return ask.apply(Request.newBuilder().setContent(wanted))
+        .thenApply(
+            answer -> {
+              if (answer.content == null) {
+                throw new InvalidArgumentException(
+                    "this node is too old to read ranges; upgrade it to release 0.6.0");
+              } else if (!answer.content.getFound()) {
+                throw new NotFoundException("there is no entity '" + id + "'; check the id");
+              }
+              return answer.content;
+            });
+  }
+
+  CompletableFuture<Page<ByteString>> content(String id, long start, long end) {
+    return range(id, start, end)
+        .thenApply(
+            range -> {
+              long next = start + range.getData().size();
+              boolean done = next >= Math.min(end, range.getSize());
+              return new Page<>(
+                  List.of(range.getData()), done ? null : () -> content(id, next, end));
             });
   }
 

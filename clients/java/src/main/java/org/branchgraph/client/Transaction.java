@@ -83,6 +83,23 @@ public final class Transaction implements AutoCloseable {
         .thenApply(found -> found.stream().map(Reads::entity).toList());
   }
 
+  /** The size of an entity's content or of a file, without fetching it. */
+  public long contentSize(String id) {
+    return Futures.await(() -> inOneTurn(ask -> new Reads(ask).range(id, 0, 0))).getSize();
+  }
+
+  /** The bytes of an entity's content or of a file from one offset to before another, if any. */
+  public ByteString readContent(String id, long start, long end) {
+    return Futures.await(() -> readContentAsync(id, start, end));
+  }
+
+  public CompletableFuture<ByteString> readContentAsync(String id, long start, long end) {
+    if (start < 0 || end < 0) {
+      throw new InvalidArgumentException("an offset cannot be negative");
+    }
+    return whole(reads -> reads.content(id, start, end)).thenApply(ByteString::copyFrom);
+  }
+
   /** The entities with their outgoing links, usually in one request. */
   public List<Optional<LinkedEntity>> getLinked(List<String> ids, boolean content) {
     return Futures.await(() -> getLinkedAsync(ids, content));

@@ -1,5 +1,6 @@
 package org.branchgraph.cli;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -36,7 +37,10 @@ final class ChangeListing {
   }
 
   record EntityEntry(
-      String id, EntityChanges.@Nullable State before, EntityChanges.@Nullable State after) {}
+      String id,
+      EntityChanges.@Nullable State before,
+      EntityChanges.@Nullable State after,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<EntityChanges.ArrayEntry> arrays) {}
 
   record LinkEntry(
       String source,
@@ -139,7 +143,10 @@ final class ChangeListing {
 
   private static EntityEntry entry(EntityChange change) {
     return new EntityEntry(
-        change.getId(), EntityChanges.before(change), EntityChanges.after(change));
+        change.getId(),
+        EntityChanges.before(change),
+        EntityChanges.after(change),
+        EntityChanges.arrays(change));
   }
 
   private static LinkEntry entry(LinkChange change) {

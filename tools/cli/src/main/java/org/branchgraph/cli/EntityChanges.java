@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
+import org.branchgraph.api.Chunks;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.client.Values;
@@ -13,9 +15,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes to entities, for documents and for people. */
 final class EntityChanges {
-  record State(String type, RawValue props, int contentBytes, boolean kept) {}
+  record State(String type, RawValue props, long contentBytes, boolean kept) {}
+
+  record ArrayEntry(String array, long chunksWritten, long chunksRemoved) {}
 
   private EntityChanges() {}
+
+  static List<ArrayEntry> arrays(EntityChange change) {
+    return change.getArraysList().stream()
+        .map(it -> new ArrayEntry(it.getArray(), it.getChunksWritten(), it.getChunksRemoved()))
+        .toList();
+  }
 
   static @Nullable State before(EntityChange change) {
     return change.hasBefore() ? state(change.getBefore()) : null;
@@ -38,7 +48,14 @@ final class EntityChanges {
     var names = new TreeSet<>(old.keySet());
     names.addAll(now.keySet());
     for (String name : names) {
-      if (!now.containsKey(name)) {
+      if (name.startsWith(Chunks.METADATA + "/") && !Objects.equals(now.get(name), old.get(name))) {
+        String key = name.substring(Chunks.METADATA.length() + 1);
+        parts.add(key + (now.containsKey(name) ? " written" : " removed"));
+      } else if (name.startsWith(Chunks.DIMENSIONS + "/")
+          || name.equals(Chunks.HASH)
+          || name.equals(Chunks.SIZE)) {
+        continue;
+      } else if (!now.containsKey(name)) {
         parts.add(name + " removed");
       } else if (!now.get(name).equals(old.get(name))) {
         parts.add(name + " = " + JsonValues.format(now.get(name)));
@@ -46,6 +63,11 @@ final class EntityChanges {
     }
     if (!before.getContentHash().equals(after.getContentHash())) {
       parts.add("content of " + after.getContentSize() + " bytes");
+    }
+    for (ArrayEntry each : arrays(change)) {
+      parts.add(
+          "array /%s (chunks: %s written, %s removed)"
+              .formatted(each.array(), each.chunksWritten(), each.chunksRemoved()));
     }
     if (before.getKept() != after.getKept()) {
       parts.add(after.getKept() ? "kept" : "released");

@@ -6,9 +6,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeMap;
+import org.branchgraph.api.Chunks;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.Entity;
+import org.branchgraph.client.FileInput;
 import org.branchgraph.client.Link;
 import org.branchgraph.client.NotFoundException;
 import org.branchgraph.client.Transaction;
@@ -28,7 +30,7 @@ final class GetCommand extends ClientCommand {
       String id,
       String type,
       RawValue props,
-      int contentBytes,
+      long contentBytes,
       boolean kept,
       List<LinkDocument> linksFrom,
       List<LinkDocument> linksTo,
@@ -58,12 +60,21 @@ final class GetCommand extends ClientCommand {
     Branch source = branch.in(db);
     try (Transaction tx = source.transactionAt(at.stampOn(source))) {
       Entity entity = tx.get(id, true).orElseThrow(() -> noSuchEntity(id, source));
-      if (contentFile != null) {
+      boolean inChunks = entity.content().equals(Chunks.STAND_IN);
+      if (contentFile != null && inChunks) {
+        try (FileInput file = source.openFile(id, tx.snapshot())) {
+          FileCommand.save(file, Long.MAX_VALUE, contentFile);
+        }
+      } else if (contentFile != null) {
         Files.write(contentFile, entity.content().toByteArray());
       }
       show(
           entity,
-          tx.linksFrom(id).limit(limit + 1L).toList(),
+          inChunks ? tx.contentSize(id) : entity.content().size(),
+          tx.linksFrom(id)
+              .filter(link -> !link.type().equals(Chunks.TYPE))
+              .limit(limit + 1L)
+              .toList(),
           tx.linksTo(id).limit(limit + 1L).toList());
     }
   }
@@ -73,13 +84,13 @@ final class GetCommand extends ClientCommand {
         "there is no entity '%s' on %s; check the id and --branch".formatted(id, branch));
   }
 
-  private void show(Entity entity, List<Link> from, List<Link> to) {
+  private void show(Entity entity, long contentBytes, List<Link> from, List<Link> to) {
     var document =
         new Document(
             id,
             entity.type(),
             Props.json(entity.props()),
-            entity.content().size(),
+            contentBytes,
             entity.kept(),
             documents(from),
             documents(to),

@@ -58,6 +58,7 @@ public final class Main {
           ShellCommand.class,
           GetCommand.class,
           PutCommand.class,
+          FileCommand.class,
           LinkCommand.class,
           TraverseCommand.class,
           HistoryCommand.class,

@@ -65,7 +65,7 @@ final class PutCommand extends ClientCommand {
       byte[] bytes = in.readNBytes(CONTENT_BYTES_MAX + 1);
       if (bytes.length > CONTENT_BYTES_MAX) {
         throw new InvalidArgumentException(
-            file + " is over the limit of 16 MiB for content; split it");
+            file + " is over the limit of 16 MiB for content; use `branchgraph file put`");
       }
       return ByteString.copyFrom(bytes);
     }

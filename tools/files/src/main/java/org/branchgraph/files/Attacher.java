@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
+import org.branchgraph.api.Chunks;
 import org.branchgraph.api.ParallelLinks;
 import org.branchgraph.client.Isolation;
 import org.branchgraph.client.Link;
@@ -123,7 +124,9 @@ final class Attacher {
         .anyMatch(id -> id.equals(ROOT) || doubtful.contains(id));
   }
 
-  private void link(List<String> heads) {
+  private void link(List<String> unreached) {
+    // A chunk that no file or array has is garbage.
+    List<String> heads = unreached.stream().filter(id -> !Chunks.isChunk(id)).toList();
     if (heads.isEmpty()) {
       return;
     }

@@ -11,6 +11,7 @@ import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Remains;
+import org.branchgraph.core.graph.Slots;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
@@ -76,6 +77,12 @@ final class Basis implements RecordSource {
         .filter(i -> !incoming.get(i).isLast() || Remains.anyIn(incoming.get(i)))
         .mapToObj(ids::get)
         .toList();
+  }
+
+  @Override
+  public boolean hadChunks(String id) {
+    Page links = withTombstones().readAll(List.of(Slots.all(id)), Part.OUT).getFirst();
+    return !links.isLast() || Remains.anyIn(links);
   }
 
   private RecordSource withTombstones() {

@@ -31,6 +31,7 @@ import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
@@ -257,7 +258,10 @@ public final class BranchLog {
               .formatted(forgotten, request.getSince()));
     }
     List<IndexedCommit> commits =
-        found.getCommitsList().stream().filter(each -> each.getStamp() > forgotten).toList();
+        found.getCommitsList().stream()
+            .filter(each -> each.getStamp() > forgotten)
+            .filter(each -> !each.getMessage().equals(Limits.UPLOAD_MESSAGE))
+            .toList();
     List<CommitInfo> described = describe(commits, request);
     LogPage.Builder page = LogPage.newBuilder();
     if (request.getFollow()) {

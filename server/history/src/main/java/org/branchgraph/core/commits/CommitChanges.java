@@ -9,6 +9,7 @@ import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.compare.ChunkSummaries;
 import org.branchgraph.core.compare.Difference;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.runtime.Account;
@@ -17,6 +18,7 @@ import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.IndexedCommit;
 import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.view.View;
 import org.branchgraph.core.view.ViewReader;
 import org.branchgraph.core.view.Views;
 
@@ -89,14 +91,18 @@ record CommitChanges(
       return commit;
     }
     try (Account account = heap.open()) {
+      View before = Snapshots.view(catalog, branch, commit.getStampBefore());
+      View after = Snapshots.view(catalog, branch, commit.getStamp());
       Difference.Slice slice =
-          new Difference(
-                  router,
-                  reader,
-                  Snapshots.view(catalog, branch, commit.getStampBefore()),
-                  Snapshots.view(catalog, branch, commit.getStamp()))
+          new Difference(router, reader, before, after)
               .ifSmallAt(indexed.getKeysList(), READ_BYTES_MAX, deadline.chargedTo(account));
-      DiffPage changes = slice == null ? null : slice.toPage().build();
+      DiffPage changes =
+          slice == null
+              ? null
+              : new ChunkSummaries(router, reader, before, after, deadline)
+                  .of(slice)
+                  .toPage()
+                  .build();
       return changes != null && changes.getSerializedSize() <= COMMIT_BYTES_MAX
           ? commit.toBuilder().setChanges(changes).build()
           : commit;

@@ -6,10 +6,12 @@ import io.grpc.MethodDescriptor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.branchgraph.api.CompareGrpc;
 import org.branchgraph.api.DiffPage;
 import org.branchgraph.api.DigestPage;
+import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.HistoryRequest;
 import org.branchgraph.api.PageRequest;
 import org.branchgraph.api.Range;
@@ -207,19 +209,34 @@ public final class CompareApi {
     return new Selector(
             request.getOnly(),
             List.of(lookups.source(from, deadline), lookups.source(to, deadline)))
-        .pick(newToAll(slice(from, to, request, deadline), to, request, deadline));
+        .pick(
+            newToAll(
+                new ChunkSummaries(router, reader, from, to, deadline)
+                    .of(slice(from, to, request, deadline)),
+                to,
+                request,
+                deadline));
   }
 
   /** Leaves out what one of the request's further starting points has already. */
   private Difference.Slice newToAll(
       Difference.Slice slice, View to, PageRequest request, Deadline deadline) {
+    if (request.getAlsoFromCount() == 0) {
+      return slice;
+    }
     Difference.Slice left = slice;
     for (Snapshot other : request.getAlsoFromList()) {
       left =
           new Difference(router, reader, Snapshots.view(catalog.view(), other), to)
               .alsoIn(left, ApiRanges.span(request.getRange()), deadline);
     }
-    return left;
+    // Stores stay, since that comparison does not see their chunks.
+    Set<EntityChange> kept = Set.copyOf(left.entities());
+    List<EntityChange> entities =
+        slice.entities().stream()
+            .filter(it -> it.getArraysCount() > 0 || kept.contains(it))
+            .toList();
+    return new Difference.Slice(entities, left.links(), left.resume());
   }
 
   private static DiffPage diff(Difference.Slice slice, PageRequest request) {

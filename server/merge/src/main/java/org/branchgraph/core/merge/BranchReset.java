@@ -20,6 +20,7 @@ import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Remains;
+import org.branchgraph.core.graph.Slots;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
@@ -68,7 +69,8 @@ record BranchReset(
           // The mark says where the header came from, so it changes only with that.
           continue;
         }
-        boolean visible = !Objects.equals(change.before(), change.after());
+        boolean visible =
+            !Objects.equals(change.before(), change.after()) && !Slots.isChunkOrLink(key);
         if (visible && change.part() == Part.OUT) {
           edits.count(0, 1);
         } else if (visible && !Keys.sameEntity(key, lastBody)) {

@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.branchgraph.api.Chunks;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.Link;
@@ -146,6 +147,21 @@ final class Conflicts {
     add("content", id, "", Lists.transform(sides, Conflicts::content));
   }
 
+  /** The sides differ in an array's metadata, or in a dimension or group that arrays share. */
+  void array(String id, String path, List<String> sides) {
+    add("array", id, path, sides);
+  }
+
+  /** Takes the ids of the chunks that each side has under the key. */
+  void chunk(String id, String key, List<List<String>> sides) {
+    add(
+        "chunk",
+        id,
+        key,
+        Lists.transform(
+            sides, each -> each.isEmpty() ? ABSENT : "hash " + Chunks.hashIn(each.getFirst())));
+  }
+
   void link(RecordChange change, @Nullable ByteString target) {
     List<@Nullable ByteString> values = Arrays.asList(change.before(), change.after(), target);
     // One side may have removed a link of which the other has changed only the origins.
@@ -227,6 +243,10 @@ final class Conflicts {
 
   /** The sides are the base, the source and the target. */
   private void add(String kind, String id, String name, List<String> sides) {
+    if (Chunks.isChunk(id)) {
+      // Whatever has become of it on each side, it is the same chunk.
+      return;
+    }
     result.setConflictCount(result.getConflictCount() + 1);
     if (result.getConflictsCount() < LISTED_MAX) {
       result

@@ -206,7 +206,13 @@ final class Cuts {
               .map(id -> Spans.links(id, false, null))
               .toList();
       merged.forEach(
-          links, false, page -> page.forEach(link -> open.add(Keys.rest(link.getKey()).get(1))));
+          links,
+          false,
+          page ->
+              page.stream()
+                  .map(Version::getKey)
+                  .filter(Edits::leadsToEntity)
+                  .forEach(link -> open.add(Keys.rest(link).get(1))));
     }
   }
 

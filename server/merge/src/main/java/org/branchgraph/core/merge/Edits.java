@@ -3,10 +3,12 @@ package org.branchgraph.core.merge;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import org.branchgraph.api.Chunks;
 import org.branchgraph.core.compare.Entities;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Slots;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Version;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ final class Edits {
   private long entities;
   private long links;
   private long cuts;
+  private long writes;
 
   Edits(Outcome outcome) {
     this.outcome = outcome;
@@ -27,9 +30,9 @@ final class Edits {
     return !live && leadsToEntity(key);
   }
 
-  /** Whether the record is a link's outgoing one, or keeps its entity. */
+  /** Whether the record is a link's outgoing one, or keeps its entity. Chunks do not count. */
   static boolean leadsToEntity(ByteString key) {
-    return Keys.part(key) == Part.OUT || Keys.isKept(key);
+    return (Keys.part(key) == Part.OUT && !Slots.isLink(key)) || Keys.isKept(key);
   }
 
   long entities() {
@@ -44,6 +47,10 @@ final class Edits {
     return cuts;
   }
 
+  long writes() {
+    return writes;
+  }
+
   void count(int moreEntities, int moreLinks) {
     entities += moreEntities;
     links += moreLinks;
@@ -51,6 +58,7 @@ final class Edits {
 
   void write(Version version) {
     cuts += cuts(version.getKey(), version.hasValue()) ? 1 : 0;
+    writes++;
     outcome.write(version);
   }
 
@@ -69,14 +77,14 @@ final class Edits {
 
   /** Null removes it. */
   void link(ByteString outgoing, @Nullable ByteString value) {
-    links++;
+    links += Slots.isLink(outgoing) ? 0 : 1;
     for (ByteString key : List.of(outgoing, Keys.mirrorOf(outgoing))) {
       write(value == null ? Records.tombstone(key) : Records.of(key, value));
     }
   }
 
   void copyEntities(MergeSide from, List<String> ids) {
-    entities += ids.size();
+    entities += ids.stream().filter(id -> !Chunks.isChunk(id)).count();
     copy(from, Lists.transform(ids, Entities::body));
   }
 

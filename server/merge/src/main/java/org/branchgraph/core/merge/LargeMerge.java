@@ -24,6 +24,7 @@ import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.compare.ViewDiff;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Slots;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
@@ -339,10 +340,13 @@ final class LargeMerge {
     return value == null ? 0 : value.size();
   }
 
-  /** A header bears on all of its entity's records, and each of them on the header. */
+  /**
+   * A header bears on all of its entity's records, and each of them on the header. So do the
+   * records of files and arrays, which are decided together.
+   */
   static Stream<Span> affected(RecordChange change) {
     String id = Keys.entity(change.key());
-    return change.part() == Part.HEADER
+    return change.part() == Part.HEADER || Slots.isLayoutOrLink(change.key())
         ? Stream.of(Spans.entity(id, Part.HEADER, Part.IN))
         : Stream.of(Spans.of(Keys.header(id)), Spans.of(change.key()));
   }

@@ -8,7 +8,6 @@ import com.google.common.collect.Iterators;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -351,7 +350,7 @@ final class Merge {
         deadline) {
       FormerLinks undone = new FormerLinks(kind(), stored, bygones, memory);
       uncollected.removeFormerLinks(undone::removedAmong);
-
+      ChunkMerger chunks = new ChunkMerger(sides, picks, target, conflicts, edits, memory);
       ThreeWay threeWay =
           new ThreeWay(
               sides,
@@ -361,31 +360,29 @@ final class Merge {
               reroutes(source, views, sides, picks, edits, memory),
               incarnations,
               severances(source, sides, bygones, edits),
+              chunks,
               Bases.lackOldImports(catalog.view(), source, views));
       List<Version> formerLinks = new ArrayList<>();
       Counterparts counterparts = new Counterparts(sides, picks, conflicts, edits, memory);
-      forEachChange(
-          source,
-          views,
-          sides,
-          bygones,
-          fibers,
+      SourceChanges changes =
+          new SourceChanges(
+              reads, uncollected, pager, source, views, sides, bygones, chunks, fibers);
+      changes.forEach(
           link -> {
             memory.take(link.getSerializedSize());
             formerLinks.add(Records.detached(link));
           },
-          (changes, paid) -> {
-            Difference.Slice picked = picks.among(changes);
-            counterparts.note(changes, picked);
+          (page, paid) -> {
+            Difference.Slice picked = picks.among(page);
+            counterparts.note(page, picked);
             threeWay.decide(picked, paid);
           });
       if (isLimited()) {
         counterparts.settle(
-            each ->
-                forEachChange(
-                    source, views, sides, bygones, fibers, _ -> {}, (it, _) -> each.accept(it)),
+            each -> changes.forEach(_ -> {}, (page, _) -> each.accept(page)),
             threeWay::decideUnselected);
       }
+      sourceHasCommits |= changes.metAny();
       deadline.begin();
       threeWay.finish(outcome);
       bygones.listUnproven(picks, conflicts);
@@ -399,8 +396,7 @@ final class Merge {
       // An entity that a limited merge brings back may have links to others that it does not.
       if (!isStopped() && (uncollected.metRemains() || filled || isPartial())) {
         Visibility visibility = visibility(source, views, sides, outcome, edits, memory);
-        // A selection of props takes no new entity.
-        if (uncollected.metRemains() && request.getOnly().getPropsCount() == 0) {
+        if (uncollected.metRemains() && picks.takesWholeEntities()) {
           visibility.expectArrivals(picks);
         }
         visibility.revive(severances(source, sides, bygones, edits), isLimited());
@@ -511,37 +507,6 @@ final class Merge {
   private void forEachDifference(View source, Consumer<Difference.Slice> slices) {
     Difference all = new Difference(router, reader, targetRead.get(), source, uncollected);
     new ChangePager(heap, request, deadline).page(all, Spans.all(), (it, _) -> slices.accept(it));
-  }
-
-  /** Hands over what users have changed in the source since all the bases. */
-  private void forEachChange(
-      View source,
-      List<View> views,
-      Sides sides,
-      Bygones bygones,
-      int fibers,
-      Consumer<Version> formerLinks,
-      BiConsumer<Difference.Slice, Deadline> slices) {
-    for (int i = 0; i < views.size(); i++) {
-      int base = i;
-      Difference difference =
-          new Difference(router, reader, views.get(base), source, uncollected)
-              .onFormerLinks(formerLinks);
-      BiConsumer<Difference.Slice, Deadline> byUsers =
-          (changes, paid) -> {
-            sourceHasCommits |= !changes.entities().isEmpty() || !changes.links().isEmpty();
-            slices.accept(
-                sides.sourceAbsences().byUsers(sides.base().sinceAll(base, changes)), paid);
-          };
-      pager.pageAll(router.lane(), difference, fibers, byUsers);
-      if (bygones.partedBeforeMarks() || difference.metDeletionMark()) {
-        new SeveredChanges(reads, views.get(base), source, bygones.partedBeforeMarks())
-            .forEach(
-                sides.base().all().get(base),
-                sides.source(),
-                changes -> byUsers.accept(changes, deadline.get()));
-      }
-    }
   }
 
   private Bygones bygones(View source, List<View> bases) {

@@ -18,10 +18,11 @@ import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Span;
 
 /** The source's changes that a merge takes. */
-record Picks(boolean isLimited, Selector selector, MergeSide target) {
+record Picks(boolean isLimited, boolean takesWholeEntities, Selector selector, MergeSide target) {
   static Picks of(Selection selection, Sides sides) {
     return new Picks(
         !Selector.takesAll(selection),
+        selection.getPropsCount() == 0,
         new Selector(
             selection,
             Stream.concat(Stream.of(sides.source()), sides.base().all().stream())

@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.branchgraph.api.Chunks;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.Entities;
 import org.branchgraph.core.compare.RecordChange;
@@ -24,6 +25,7 @@ import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Remains;
+import org.branchgraph.core.graph.Slots;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
@@ -101,6 +103,7 @@ final class Reburial {
 
   private void hide(List<String> ids) {
     copyBodies(ids);
+    clearEarlierSlots(ids);
     result
         .shown()
         .forEach(
@@ -109,7 +112,7 @@ final class Reburial {
             links -> {
               List<ByteString> keys = Lists.transform(links, Version::getKey);
               Function<ByteString, Version> inTarget = StoredSides.lookUp(stored.target(), keys);
-              for (Version link : links) {
+              for (Version link : Iterables.filter(links, each -> !Slots.isLink(each.getKey()))) {
                 edits.count(
                     0,
                     moreChanges(
@@ -119,6 +122,17 @@ final class Reburial {
               }
               copyLinks(keys);
             });
+  }
+
+  /** Beside the source's header, they would pass for slots of the entity that is hidden now. */
+  private void clearEarlierSlots(List<String> ids) {
+    result.forEach(
+        Lists.transform(ids, Slots::all),
+        false,
+        links ->
+            links.stream()
+                .filter(Remains::areIn)
+                .forEach(link -> edits.writeAtBothEnds(Records.tombstone(link.getKey()))));
   }
 
   /** The entities that were made under these ids have been deleted. */
@@ -187,11 +201,12 @@ final class Reburial {
 
   /** Gives them the very records that the source stores. */
   private void copyBodies(List<String> ids) {
+    List<String> counted = ids.stream().filter(id -> !Chunks.isChunk(id)).toList();
     var states =
         Stream.of(stored.target(), result, stored.source())
-            .map(side -> side.shown().states(ids))
+            .map(side -> side.shown().states(counted))
             .toList();
-    ids.forEach(
+    counted.forEach(
         _ ->
             edits.count(
                 moreChanges(states.get(0).next(), states.get(1).next(), states.get(2).next()), 0));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.branchgraph.api.MergeResult;
+import org.branchgraph.core.compare.ChunkSummaries;
 import org.branchgraph.core.compare.Difference;
 import org.branchgraph.core.compare.RecordChange;
 import org.branchgraph.core.graph.Keys;
@@ -25,7 +26,7 @@ record Recount(Router router, ViewReader reader, View parent, Supplier<Deadline>
   void update(MergeResult.Builder result, View earlier, View later) {
     Difference late = new Difference(router, reader, earlier, later);
     for (Span span = Spans.all(); span != null; ) {
-      Difference.Slice page = late.page(span, PAGE_RECORDS, deadline.get());
+      Difference.Slice page = summed(earlier, later, late.page(span, PAGE_RECORDS, deadline.get()));
       List<ByteString> keys =
           Stream.concat(
                   page.entities().stream().map(each -> Keys.header(each.getId())),
@@ -35,6 +36,10 @@ record Recount(Router router, ViewReader reader, View parent, Supplier<Deadline>
       add(result, 1, later, keys);
       span = Spans.after(span, Pages.EMPTY.resumingAt(page.resume()));
     }
+  }
+
+  private Difference.Slice summed(View from, View to, Difference.Slice changes) {
+    return new ChunkSummaries(router, reader, from, to, deadline.get()).of(changes);
   }
 
   private void add(MergeResult.Builder result, long sign, View draft, List<ByteString> keys) {

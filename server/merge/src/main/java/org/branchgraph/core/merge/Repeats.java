@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.branchgraph.api.Chunks;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.Value;
@@ -21,6 +22,7 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Remains;
+import org.branchgraph.core.graph.Slots;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +35,14 @@ record Repeats(
     Sides sides, MergeSide liveSource, MergeSide liveTarget, MergeSide written, Edits edits) {
   /** Takes the changes as readers see them. */
   void carry(Difference.Slice changes) {
-    carryBodies(changes.entities().stream().filter(EntityChange::hasAfter).toList());
-    carryLinks(changes.links().stream().filter(link -> link.after() != null).toList());
+    carryBodies(
+        changes.entities().stream()
+            .filter(each -> each.hasAfter() && !Chunks.isChunk(each.getId()))
+            .toList());
+    carryLinks(
+        changes.links().stream()
+            .filter(link -> link.after() != null && !Slots.isLink(link.key()))
+            .toList());
   }
 
   private void carryLinks(List<RecordChange> all) {

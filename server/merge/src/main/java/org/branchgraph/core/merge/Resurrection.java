@@ -14,12 +14,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.branchgraph.core.compare.Entities;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Remains;
+import org.branchgraph.core.graph.Slots;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
@@ -107,17 +109,20 @@ final class Resurrection {
       Set<ByteString> present = merged.newest(keys).keySet();
       Set<String> gone = new HashSet<>(merged.missing(Lists.transform(keys, Keys::entity)));
       some.stream()
-          .filter(link -> !present.contains(link.getKey()))
+          .filter(link -> !present.contains(link.getKey()) && !Slots.isLink(link.getKey()))
           .filter(link -> !gone.contains(Keys.entity(link.getKey())))
           .forEach(link -> edits.writeAtBothEnds(Remains.of(link, 0)));
     }
   }
 
-  /** An entity that the source has made again does not get the old one's links back. */
+  /**
+   * An entity that the source has made again does not get the old one's links back. Its slots are
+   * decided already.
+   */
   private List<Version> withoutFormer(List<Version> links) {
     Map<ByteString, Version> inSource =
         storedSource.newest(Lists.transform(links, Version::getKey));
-    inSource.values().removeIf(link -> !Remains.areIn(link));
+    inSource.values().removeIf(link -> !Remains.areIn(link) || Slots.isLink(link.getKey()));
     Set<String> collected =
         new HashSet<>(liveSource.missing(inSource.keySet().stream().map(Keys::entity).toList()));
     return links.stream()
@@ -150,7 +155,7 @@ final class Resurrection {
           deleted.add(owner);
         }
       } else if (ends(record).stream().anyMatch(gone::contains)) {
-        edits.count(0, standing == Standing.LIVE ? -1 : 0);
+        edits.count(0, standing == Standing.LIVE && !Slots.isChunkOrLink(record.getKey()) ? -1 : 0);
         edits.writeAtBothEnds(Records.tombstone(record.getKey()));
       } else if (standing == Standing.LIVE) {
         ends(record).stream()
@@ -180,7 +185,10 @@ final class Resurrection {
         .stored()
         .target()
         .forEach(
-            Lists.transform(headers, header -> Entities.body(Keys.entity(header))),
+            headers.stream()
+                .map(Keys::entity)
+                .flatMap(id -> Stream.of(Entities.body(id), Slots.all(id)))
+                .toList(),
             false,
             records -> {
               List<ByteString> keys =
@@ -192,7 +200,7 @@ final class Resurrection {
               Set<ByteString> own = merged.newest(keys).keySet();
               keys.stream()
                   .filter(key -> !own.contains(key))
-                  .forEach(key -> edits.write(Records.tombstone(key)));
+                  .forEach(key -> edits.writeAtBothEnds(Records.tombstone(key)));
             });
   }
 
@@ -250,7 +258,9 @@ final class Resurrection {
   /** Nobody sees this change, unless its entity comes back, and then that is counted whole. */
   private void uncount(Version record) {
     String owner = Keys.entity(record.getKey());
-    if (Keys.part(record.getKey()) == Part.OUT) {
+    if (Slots.isChunkOrLink(record.getKey())) {
+      return;
+    } else if (Keys.part(record.getKey()) == Part.OUT) {
       edits.count(0, -1);
     } else if (!owner.equals(lastUncounted)) {
       lastUncounted = owner;

@@ -21,6 +21,7 @@ import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Remains;
+import org.branchgraph.core.graph.Slots;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.view.View;
@@ -135,6 +136,7 @@ record Severances(
     Set<ByteString> suspects =
         new SeveredLinks(side.stored(), bygones::isBeforeMarks).among(new LinkedHashSet<>(links));
     Map<ByteString, Version> severed = other.stored().shown().newest(List.copyOf(suspects));
+    severed.keySet().removeIf(Slots::isLink);
     for (MergeSide base : sides.stored().bases()) {
       severed.keySet().retainAll(base.shown().newest(List.copyOf(severed.keySet())).keySet());
     }

@@ -29,6 +29,7 @@ import org.branchgraph.core.compare.RecordChange;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Origins;
 import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Slots;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
@@ -56,6 +57,7 @@ final class ThreeWay {
   private final Reroutes reroutes;
   private final Incarnations incarnations;
   private final Severances severances;
+  private final ChunkMerger chunks;
   private final WalkMemory memory;
 
   /** Revived entities of which the target cannot say who removed them. */
@@ -74,7 +76,9 @@ final class ThreeWay {
       Reroutes reroutes,
       Incarnations incarnations,
       Severances severances,
+      ChunkMerger chunks,
       boolean keepsAll) {
+    this.chunks = chunks;
     this.severances = severances;
     this.incarnations = incarnations;
     this.memory = memory;
@@ -90,6 +94,20 @@ final class ThreeWay {
   void decide(Difference.Slice changes, Deadline paid) {
     mergeEntities(changes.entities(), paid);
     mergeLinks(changes.links());
+  }
+
+  /** The target may have deleted an entity in which the source has changed only chunks. */
+  private void decideOwners() {
+    List<String> ids = chunks.takeRelinked();
+    List<String> revived = new ArrayList<>();
+    Map<String, Verdict> verdicts = fates.of(ids);
+    for (String id : ids) {
+      if (verdicts.getOrDefault(id, Verdict.UNDISPUTED).link() instanceof ByteString link
+          && Slots.isLink(link)) {
+        meetEnds(link, Map.of(id, verdicts.get(id)), revived);
+      }
+    }
+    revive(revived);
   }
 
   /** Whether a link goes that the source has changed and still has. */
@@ -189,8 +207,17 @@ final class ThreeWay {
       edits.keep(Keys.header(id));
       return;
     }
+    boolean hasLayout =
+        Slots.hasLayout(change.getBefore())
+            || Slots.hasLayout(ours)
+            || (theirs != null && Slots.hasLayout(theirs));
+    if (hasLayout) {
+      chunks.take(id);
+    }
     boolean newContent =
-        theirs == null ? ours.getContentSize() > 0 : fields.takesContent(change, theirs);
+        theirs == null
+            ? ours.getContentSize() > 0
+            : !hasLayout && fields.takesContent(change, theirs);
     if (theirs == null) {
       ValueMerger.requireWhole(id, ours);
       edits.write(Records.header(id, ours.getType(), ours.getPropsList()));
@@ -202,6 +229,7 @@ final class ThreeWay {
     }
     if (theirs == null || fields.mergeTypeAndProps(change, theirs) || newContent || kept) {
       edits.count(1, 0);
+      chunks.noteCounted(id);
     }
     if (newContent && ours.getContentSize() == 0) {
       edits.write(Records.tombstone(Keys.content(id)));
@@ -376,14 +404,31 @@ final class ThreeWay {
    * comes back that it may have taken, those do too.
    */
   void finish(Outcome outcome) {
+    decideOwners();
     reroutes.finish(outcome);
     while (!perhapsCollected.isEmpty()) {
       MergeSide merged = sides.target().under(outcome.written());
       List<Span> outgoing =
           perhapsCollected.stream().map(id -> Spans.links(id, false, null)).toList();
       perhapsCollected.clear();
-      sides.source().forEach(outgoing, false, links -> reviveTargets(merged, links));
+      sides
+          .source()
+          .forEach(
+              outgoing,
+              false,
+              links ->
+                  reviveTargets(
+                      merged, links.stream().filter(link -> !isLeftToChunks(link)).toList()));
     }
+    chunks.finish(outcome);
+  }
+
+  private boolean isLeftToChunks(Version link) {
+    boolean fillsSlot = Slots.isLink(link.getKey());
+    if (fillsSlot) {
+      chunks.take(Keys.entity(link.getKey()));
+    }
+    return fillsSlot;
   }
 
   private void reviveTargets(MergeSide merged, List<Version> links) {
@@ -444,7 +489,8 @@ final class ThreeWay {
         side,
         Sides.links(ids),
         all -> {
-          List<Attached> some = all.stream().filter(wanted).toList();
+          List<Attached> some =
+              all.stream().filter(link -> !isLeftToChunks(link.record())).filter(wanted).toList();
           Map<String, Verdict> verdicts = fates.of(Lists.transform(some, Attached::otherEnd));
           for (Attached link : some) {
             Fate otherEnd = verdicts.getOrDefault(link.otherEnd(), Verdict.UNDISPUTED).fate();

@@ -19,6 +19,7 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.PropsSize;
 import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Slots;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +53,7 @@ record ValueMerger(boolean sourceWins, Conflicts conflicts, Edits edits) {
       List<Value> values =
           Lists.transform(props, each -> each.getOrDefault(name, Value.getDefaultInstance()));
       ByteString key = Keys.prop(id, name);
-      if (takes(key, values, () -> conflicts.prop(id, name, values))) {
+      if (!Slots.isLayout(name) && takes(key, values, () -> conflicts.prop(id, name, values))) {
         merged.add(Prop.newBuilder().setName(name).setValue(values.get(1)).build());
         edits.write(Records.of(key, values.get(1)));
       }

@@ -8,7 +8,7 @@ import org.branchgraph.core.store.LengthPrefix;
 
 /**
  * Writes protobuf fields into an array that is known to be large enough. All the fields here but
- * flags have a length, and all have a number that fits in one byte.
+ * flags and numbers have a length, and all have a number that fits in one byte.
  */
 final class Encoder {
   /** The most that a field takes beyond its bytes. */
@@ -58,6 +58,16 @@ final class Encoder {
   void flag(int number) {
     out[size++] = (byte) (number << 3 | WireFormat.WIRETYPE_VARINT);
     out[size++] = 1;
+  }
+
+  /** Writes a number that is not negative, also if it is 0. */
+  void number(int number, long value) {
+    out[size++] = (byte) (number << 3 | WireFormat.WIRETYPE_VARINT);
+    long rest = value;
+    for (; rest >= MORE; rest >>>= 7) {
+      out[size++] = (byte) (rest | MORE);
+    }
+    out[size++] = (byte) rest;
   }
 
   /** Copies an encoded field under another number, and returns where it ended. */

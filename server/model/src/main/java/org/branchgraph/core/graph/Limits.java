@@ -6,8 +6,10 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import org.branchgraph.api.Chunks;
 import org.branchgraph.api.Condition;
 import org.branchgraph.api.Edit;
+import org.branchgraph.api.EditChunks;
 import org.branchgraph.api.Entity;
 import org.branchgraph.api.ImportMarks;
 import org.branchgraph.api.Link;
@@ -38,6 +40,9 @@ public final class Limits {
 
   /** Not counted against the limit, which is on users' bytes. */
   public static final int FRAMING_BYTES_PER_EDIT = 32;
+
+  /** A node gives it to a commit that only makes chunks, and the log leaves such commits out. */
+  public static final String UPLOAD_MESSAGE = "\036upload of chunks";
 
   private static final int MESSAGE_BYTES_MAX = 4096;
 
@@ -72,6 +77,8 @@ public final class Limits {
       throw INVALID_ARGUMENT.because("a commit's message may have 4,096 bytes; shorten it");
     } else if (message.contains(MERGE_MARK)) {
       throw INVALID_ARGUMENT.because("a commit's message may not hold U+001E followed by 'merge '");
+    } else if (message.equals(UPLOAD_MESSAGE)) {
+      throw INVALID_ARGUMENT.because("this message is reserved; choose another");
     }
     return message;
   }
@@ -115,8 +122,23 @@ public final class Limits {
       case KEEP -> checkId(edit.getKeep());
       case RELEASE -> checkId(edit.getRelease());
       case REQUIRE -> checkCondition(edit.getRequire());
+      case CHUNKS -> checkChunks(edit.getChunks());
       case SET_FRAME -> throw INVALID_ARGUMENT.because("a frame has no rows");
       case KIND_NOT_SET -> throw INVALID_ARGUMENT.because("an edit is empty or of unknown kind");
+    }
+  }
+
+  private static void checkChunks(EditChunks edit) {
+    checkProps(edit.getId(), edit.getPrepare().getExpectedList());
+    checkName("type", edit.getPrepare().getType());
+    checkName("key", edit.getSet().getKey());
+    String chunk = edit.getSet().getChunk();
+    if (edit.getKindCase() == EditChunks.KindCase.KIND_NOT_SET || Chunks.isChunk(edit.getId())) {
+      throw INVALID_ARGUMENT.because("'" + edit.getId() + "' cannot take this edit of chunks");
+    } else if (!chunk.isEmpty()
+        && !(Chunks.isChunk(chunk)
+            && chunk.startsWith(Chunks.slotPrefix(edit.getSet().getKey())))) {
+      throw INVALID_ARGUMENT.because("'" + chunk + "' is no chunk's id for this slot");
     }
   }
 
@@ -153,8 +175,11 @@ public final class Limits {
     checkId(id);
     if (content.size() > CONTENT_BYTES_MAX) {
       throw INVALID_ARGUMENT.because(
-          "the content of '%s' has %s bytes, and the limit is 16 MiB; split it over entities"
+          "the content of '%s' has %s bytes, and the limit is 16 MiB; write it as a file"
               .formatted(id, content.size()));
+    } else if (Chunks.isChunk(id) && !Chunks.names(id, content)) {
+      throw INVALID_ARGUMENT.because(
+          "'" + id + "' is a chunk, whose content cannot change; write its file or array instead");
     }
   }
 

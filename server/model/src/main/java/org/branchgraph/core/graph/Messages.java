@@ -12,6 +12,7 @@ import org.branchgraph.api.Link;
 import org.branchgraph.api.LinkChanges;
 import org.branchgraph.api.LinkPage;
 import org.branchgraph.api.Prop;
+import org.branchgraph.core.net.Protos;
 
 /**
  * Turns live records straight into the bytes of the API's messages. Building those as objects first
@@ -19,7 +20,9 @@ import org.branchgraph.api.Prop;
  */
 public final class Messages {
   /** Apart from these, a message takes less than its records do. */
-  private static final int FRAMING_BYTES = 6 * Encoder.FIELD_BYTES_MAX;
+  private static final int FRAMING_BYTES = 8 * Encoder.FIELD_BYTES_MAX;
+
+  private static final byte[] STAND_IN = Slots.STAND_IN.toByteArray();
 
   /** A prop record: where its name starts, where its value starts, and where that ends. */
   private record Change(int name, int value, int end) {}
@@ -60,6 +63,7 @@ public final class Messages {
         int entity = out.open(Found.ENTITY_FIELD_NUMBER);
         messages.writeEntity(records, content);
         out.close(entity);
+        messages.writeContentSize(page, records, content);
         if (links) {
           int linkPage =
               out.open(changed.test(i) ? Found.CHANGES_FIELD_NUMBER : Found.LINKS_FIELD_NUMBER);
@@ -109,6 +113,23 @@ public final class Messages {
     if (content && record.valid() && record.part() == Part.CONTENT) {
       out.field(Entity.CONTENT_FIELD_NUMBER, record.content());
     }
+  }
+
+  /** Takes the page at the record after the props. */
+  private void writeContentSize(Page page, PageCursor record, boolean hasContent) {
+    boolean any = record.valid() && record.part() == Part.CONTENT;
+    long size = any && isStandIn(record) ? Slots.size(Records.props(page)) : -1;
+    if (size >= 0) {
+      out.number(Found.CONTENT_SIZE_FIELD_NUMBER, size);
+    } else if (!hasContent) {
+      size = any ? Protos.parse(ContentRef.parser(), record.value()).getSize() : 0;
+      out.number(Found.CONTENT_SIZE_FIELD_NUMBER, size);
+    }
+  }
+
+  private static boolean isStandIn(PageCursor content) {
+    return Arrays.equals(
+        content.array, content.keyEnd, content.valueEnd, STAND_IN, 0, STAND_IN.length);
   }
 
   /** Merges the header's props with the changes since. A change without a value removes one. */

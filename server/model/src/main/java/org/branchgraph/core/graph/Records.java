@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.branchgraph.api.Chunks;
 import org.branchgraph.api.Entity;
 import org.branchgraph.api.Link;
 import org.branchgraph.api.Prop;
@@ -85,9 +86,13 @@ public final class Records {
     return values;
   }
 
-  /** What keeps the entity, or else releases it. */
+  /**
+   * What keeps the entity, or else releases it. A chunk is never kept, but goes with its owners.
+   */
   public static Version kept(String id, boolean kept) {
-    return kept ? of(Keys.kept(id), ByteString.EMPTY) : tombstone(Keys.kept(id));
+    return kept && !Chunks.isChunk(id)
+        ? of(Keys.kept(id), ByteString.EMPTY)
+        : tombstone(Keys.kept(id));
   }
 
   public static Version content(String id, ByteString content) {
@@ -151,6 +156,12 @@ public final class Records {
 
   public static @Nullable Entity entity(List<Version> records) {
     return entity(Pages.of(records, ByteString.EMPTY));
+  }
+
+  /** The props of the entity whose live records these are. */
+  public static List<Prop> props(Page records) {
+    Entity entity = entity(records);
+    return entity == null ? List.of() : entity.getPropsList();
   }
 
   /** The override that a live prop record stands for, with a list packed. */

@@ -44,6 +44,7 @@ public final class QuotaCheck {
   private static boolean adds(Edit edit) {
     return switch (edit.getKindCase()) {
       case CREATE, SET, SET_CONTENT, SET_FRAME, LINK, ADD, PUT, KEEP -> true;
+      case CHUNKS -> !edit.getChunks().getSet().getChunk().isEmpty();
       default -> false;
     };
   }

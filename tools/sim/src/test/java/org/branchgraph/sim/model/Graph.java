@@ -118,7 +118,7 @@ public record Graph(SortedMap<String, Thing> entities, SortedMap<Arc, Map<String
       case KEEP -> keep(edit.getKeep(), true);
       case RELEASE -> keep(edit.getRelease(), false);
       case REQUIRE -> null;
-      case SET_FRAME, KIND_NOT_SET -> INVALID_ARGUMENT;
+      case SET_FRAME, CHUNKS, KIND_NOT_SET -> INVALID_ARGUMENT;
     };
   }
 

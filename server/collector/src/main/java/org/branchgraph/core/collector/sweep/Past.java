@@ -16,6 +16,7 @@ import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Remains;
+import org.branchgraph.core.graph.Slots;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
@@ -28,7 +29,7 @@ import org.branchgraph.core.view.View;
 final class Past {
   private final Map<String, Long> since = new HashMap<>();
 
-  /** What an earlier sweep left of their bodies, before a user created them again. */
+  /** What an earlier sweep left of their bodies and slots, before a user created them again. */
   private final Set<ByteString> leftovers = new LinkedHashSet<>();
 
   private final Set<ByteString> cleared = new HashSet<>();
@@ -86,13 +87,15 @@ final class Past {
   void removeLeftovers(Predicate<String> doomed, Consumer<Version> writes) {
     leftovers.stream()
         .filter(key -> doomed.test(Keys.entity(key)) && !reborn.contains(Keys.entity(key)))
+        .flatMap(key -> Keys.goingWith(key).stream())
         .forEach(key -> writes.accept(Records.tombstone(key)));
   }
 
   private void note(String id, Version version) {
     boolean remains = Remains.areIn(version);
     since.merge(id, remains ? Remains.since(version.getRemains()) : version.getStamp(), Math::min);
-    if (!version.hasValue() && Keys.part(version.getKey()).isBody()) {
+    if (!version.hasValue()
+        && (Keys.part(version.getKey()).isBody() || Slots.isLink(version.getKey()))) {
       // Versions come newest first, and a user's tombstone must go on standing for its commit.
       ByteString key = Records.detached(version).getKey();
       if (!remains) {

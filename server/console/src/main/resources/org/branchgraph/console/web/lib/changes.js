@@ -26,7 +26,7 @@ function fields(state) {
     state?.props.map((prop) => [prop.name, [identity(prop.value), value(prop.value)]]),
   );
   if (state && !('source' in state)) all.set(TYPE, [state.type, visible(state.type)]);
-  if (state?.contentSize) {
+  if (Number(state?.contentSize)) {
     const { contentHash: hash, contentSize: size } = state;
     all.set(CONTENT, [hash, `${counted(size, 'byte')}, hash ${hash.slice(0, 8)}`]);
   }
@@ -44,7 +44,12 @@ function differences(change) {
       name: visible(name.description ?? name),
       old: before.get(name)?.[1],
       now: after.get(name)?.[1],
-    }));
+    }))
+    .concat((change.arrays ?? []).map(({ array, chunksWritten, chunksRemoved }) => ({
+      isProp: false,
+      name: visible(`array /${array}`),
+      now: `${counted(chunksWritten, 'chunk')} written, ${chunksRemoved} removed`,
+    })));
 }
 
 const shown = (change) =>

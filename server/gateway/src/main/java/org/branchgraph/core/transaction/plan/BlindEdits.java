@@ -30,7 +30,7 @@ final class BlindEdits {
     return switch (edit.getKindCase()) {
       case SET -> edit.getSet().getPropsCount() > 0;
       case CREATE, SET_CONTENT, LINK, UNLINK, KEEP, RELEASE -> true;
-      case DELETE, ADD, PUT, REQUIRE, SET_FRAME, KIND_NOT_SET -> false;
+      case DELETE, ADD, PUT, REQUIRE, SET_FRAME, CHUNKS, KIND_NOT_SET -> false;
     };
   }
 

@@ -70,6 +70,7 @@ public final class PropOperations {
       case CREATE -> replacedEntities.add(edit.getCreate().getId());
       case PUT -> noteReplaced(edit.getPut().getId(), edit.getPut().getPropsList());
       case DELETE -> replacedEntities.add(edit.getDelete());
+      case CHUNKS -> replacedEntities.add(edit.getChunks().getId());
       case SET -> noteReplaced(edit.getSet().getId(), edit.getSet().getPropsList());
       default -> {}
     }

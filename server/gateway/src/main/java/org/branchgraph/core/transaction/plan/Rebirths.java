@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import org.branchgraph.api.Chunks;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Part;
@@ -29,7 +30,12 @@ final class Rebirths {
             .map(span -> Keys.entity(span.getFrom()))
             .toList();
     Iterator<Version> headers = source.stored(Lists.transform(ids, Keys::header)).iterator();
-    List<String> collected = ids.stream().filter(id -> Remains.areIn(headers.next())).toList();
+    // Old metadata must not lie under new chunks, so a collected file or store is not updated.
+    List<String> collected =
+        ids.stream()
+            .filter(id -> Remains.areIn(headers.next()))
+            .filter(id -> !Chunks.isChunk(id) && !source.hadChunks(id))
+            .toList();
     List<Version> stored =
         source.stored(collected.stream().flatMap(id -> Rebirth.keys(id).stream()).toList());
     Iterator<List<Version>> each = Lists.partition(stored, Rebirth.KEYS).iterator();

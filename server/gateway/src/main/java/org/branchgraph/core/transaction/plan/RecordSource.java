@@ -49,6 +49,11 @@ public interface RecordSource {
     return List.of();
   }
 
+  /** Whether the collector may have taken the entity together with links to chunks. */
+  default boolean hadChunks(String id) {
+    return false;
+  }
+
   /** Told when so many bytes of one entity's records are held together. */
   default void hold(long bytes) {}
 

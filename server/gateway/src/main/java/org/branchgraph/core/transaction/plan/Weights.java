@@ -45,7 +45,7 @@ public final class Weights {
       case QUERY ->
           request.getQuery().getSerializedSize()
               + CELL * (long) request.getQuery().getParametersCount();
-      case SCAN, LINKS, TRAVERSE, COMMIT, ROLLBACK, RESOLVE, OPERATION_NOT_SET -> 0;
+      case SCAN, LINKS, CONTENT, TRAVERSE, COMMIT, ROLLBACK, RESOLVE, OPERATION_NOT_SET -> 0;
     };
   }
 
@@ -78,6 +78,7 @@ public final class Weights {
                         + ELEMENT
                             * (long) edit.getRequire().getEqualTo().getList().getValuesCount();
                 case SET_FRAME -> ofPackedRows(edit.getSetFrame());
+                case CHUNKS -> ofProps(edit.getChunks().getPrepare().getExpectedList());
                 case SET_CONTENT, DELETE, KEEP, RELEASE, KIND_NOT_SET -> 0;
               };
     }

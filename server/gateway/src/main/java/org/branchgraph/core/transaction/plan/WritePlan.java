@@ -315,6 +315,8 @@ public final class WritePlan {
   private @Nullable Span dependency(Edit edit) {
     if (edit.hasDelete()) {
       return deleted.contains(edit.getDelete()) ? null : whole(edit.getDelete());
+    } else if (edit.hasChunks()) {
+      return ChunkEdits.dependency(edit.getChunks());
     }
     String id = entityReadBy(edit);
     return id == null || drafts.containsKey(id) ? null : body(id);
@@ -354,6 +356,11 @@ public final class WritePlan {
       case DELETE -> delete(edit.getDelete(), edit.getDetach(), ahead);
       case ADD -> add(edit.getAdd(), ahead);
       case PUT -> put(edit, ahead);
+      case CHUNKS -> {
+        Span span = ChunkEdits.dependency(edit.getChunks());
+        new ChunkEdits(subjects, blind, this::read, binding)
+            .apply(edit.getChunks(), writes.over(span, fetch(span, ahead)));
+      }
       case REQUIRE -> {
         if (operations != null) {
           operations.require(edit.getRequire());

@@ -34,6 +34,7 @@ import org.branchgraph.core.transaction.plan.Weights;
 import org.branchgraph.core.transaction.plan.WritePlan;
 import org.branchgraph.core.transaction.read.Answer;
 import org.branchgraph.core.transaction.read.BatchReader;
+import org.branchgraph.core.transaction.read.ContentReader;
 import org.branchgraph.core.transaction.read.FrameReader;
 import org.branchgraph.core.transaction.read.GraphReader;
 import org.branchgraph.core.transaction.read.ReplyDraft;
@@ -77,6 +78,7 @@ final class ClientTransaction implements Task {
   private @Nullable Deadline abandonedAt;
 
   private long bytes;
+  private boolean onlyUploads;
   private boolean endsAfterProps;
   private boolean ageUnknown;
   private boolean busy;
@@ -275,6 +277,7 @@ final class ClientTransaction implements Task {
     }
     transaction = transactions.begin(begin, kind, deadline);
     transaction.keepOn(account);
+    onlyUploads = begin.getMessage().isEmpty();
     if (reads && request.getLast() && request.getGet().getIdsCount() == 1) {
       transaction.confineToOneEntity();
     }
@@ -292,6 +295,7 @@ final class ClientTransaction implements Task {
   /** Throws unless the transaction may take all of these edits. */
   private Checked admit(Transaction open, List<Edit> more, long weight) {
     views.quotas().requireRoom(open.branch(), more, open.deadline());
+    onlyUploads &= Uploads.admit(open, more);
     long unpacked = Weights.ofUnpackedFrames(more);
     open.work().take(unpacked);
     Checked checked = open.work().compute(weight + unpacked, () -> checked(more));
@@ -342,7 +346,7 @@ final class ClientTransaction implements Task {
       case SCAN, TRAVERSE, FRAME, QUERY -> true;
       case GET -> request.getGet().getIdsCount() > SHORT_REQUEST_MAX;
       case COMMIT -> edits > SHORT_REQUEST_MAX;
-      case LINKS, ROLLBACK, RESOLVE, OPERATION_NOT_SET -> false;
+      case LINKS, CONTENT, ROLLBACK, RESOLVE, OPERATION_NOT_SET -> false;
     };
   }
 
@@ -357,6 +361,11 @@ final class ClientTransaction implements Task {
         return ends(request, reader(open).scan(request.getScan()), reply);
       }
       case LINKS -> complete = reader(open).links(request.getLinks()).addTo(reply);
+      case CONTENT -> {
+        ContentReader content = new ContentReader(open, request.getContent());
+        reply.more().setContent(content.read());
+        complete = content.isComplete();
+      }
       case TRAVERSE -> {
         traversals = traversals == null ? new Traversals(heap) : traversals;
         IdPage page = traversals.next(reader(open), request.getTraverse(), open.deadline());
@@ -397,6 +406,9 @@ final class ClientTransaction implements Task {
       open.follow(commit.getOwnLast());
       views.awaitPast(id.getSent(), open.deadline());
       open.actFor(caller);
+      if (onlyUploads) {
+        open.setMessage(Limits.UPLOAD_MESSAGE);
+      }
       if (!commit.getIdIsNew()) {
         open.checkId();
       }

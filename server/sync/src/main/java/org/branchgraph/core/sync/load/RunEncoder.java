@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.branchgraph.api.Chunks;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Entity;
 import org.branchgraph.api.Link;
@@ -109,7 +110,7 @@ final class RunEncoder {
     if (!entity.getContent().isEmpty()) {
       add(Records.content(id, entity.getContent()));
     }
-    if (entity.getKept()) {
+    if (entity.getKept() && !Chunks.isChunk(id)) {
       add(Records.kept(id, true));
     }
   }

@@ -1,0 +1,138 @@
+package org.branchgraph.core.compare;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.branchgraph.api.ArrayChange;
+import org.branchgraph.api.Chunks;
+import org.branchgraph.api.EntityChange;
+import org.branchgraph.api.EntityState;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Slots;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the chunks and the links to them out of a difference, and counts them by array in the
+ * change of their owner. That comes once: on the page of its body, or else of its first such link.
+ */
+public final class ChunkSummaries {
+  private final Lookups lookups;
+  private final ViewDiff links;
+  private final View from;
+  private final View to;
+  private final Deadline deadline;
+
+  public ChunkSummaries(Router router, ViewReader reader, View from, View to, Deadline deadline) {
+    this.from = from;
+    this.to = to;
+    this.deadline = deadline;
+    lookups = new Lookups(reader);
+    links = new ViewDiff(router, reader, from, to, Part.OUT::equals);
+  }
+
+  public Difference.Slice of(Difference.Slice page) {
+    Map<String, ByteString> firstLinks = new LinkedHashMap<>();
+    List<RecordChange> others = new ArrayList<>();
+    for (RecordChange link : page.links()) {
+      if (!Slots.isLink(link.key())) {
+        others.add(link);
+      } else if (!Chunks.isChunk(Keys.entity(link.key()))) {
+        firstLinks.putIfAbsent(Keys.entity(link.key()), link.key());
+      }
+    }
+    List<EntityChange> entities = new ArrayList<>();
+    for (EntityChange change : page.entities()) {
+      if (!Chunks.isChunk(change.getId())) {
+        boolean hasChunks =
+            firstLinks.remove(change.getId()) != null
+                || Slots.hasLayout(change.getBefore())
+                || Slots.hasLayout(change.getAfter());
+        entities.add(hasChunks ? summed(change.toBuilder()) : change);
+      }
+    }
+    firstLinks.forEach(
+        (id, link) -> {
+          EntityState state = link.equals(firstChangedLink(id)) ? state(to, id) : null;
+          if (state != null && Objects.equals(state, state(from, id))) {
+            entities.add(
+                summed(EntityChange.newBuilder().setId(id).setBefore(state).setAfter(state)));
+          }
+        });
+    return new Difference.Slice(entities, others, page.resume());
+  }
+
+  private @Nullable ByteString firstChangedLink(String id) {
+    for (Span rest = Slots.all(id); rest != null; ) {
+      ChangePage page = links.page(rest, 1, deadline);
+      for (RecordChange link : page.list()) {
+        if (Slots.isLink(link.key()) && link.differs()) {
+          return link.key();
+        }
+      }
+      rest = page.resume().isEmpty() ? null : Spans.between(page.resume(), rest.getTo());
+    }
+    return null;
+  }
+
+  private @Nullable EntityState state(View view, String id) {
+    return Entities.state(lookups.reader(view, List.of(Entities.body(id)), deadline));
+  }
+
+  private EntityChange summed(EntityChange.Builder change) {
+    Set<String> arrays = new HashSet<>(Slots.arrays(change.getBefore().getPropsList()));
+    arrays.addAll(Slots.arrays(change.getAfter().getPropsList()));
+    Tally tally = new Tally(arrays);
+    links.forEach(Slots.all(change.getId()), deadline, tally::add);
+    tally.counts.values().forEach(change::addArrays);
+    if (change.hasBefore()) {
+      change.setBefore(Slots.withRealContent(change.getBefore()));
+    }
+    if (change.hasAfter()) {
+      change.setAfter(Slots.withRealContent(change.getAfter()));
+    }
+    return change.build();
+  }
+
+  /** A chunk that is replaced has two changed links in a row, and counts as written. */
+  private static final class Tally {
+    private final Map<String, ArrayChange.Builder> counts = new TreeMap<>();
+    private final Set<String> arrays;
+    private @Nullable String lastSlot;
+
+    Tally(Set<String> arrays) {
+      this.arrays = arrays;
+    }
+
+    void add(RecordChange link) {
+      String slot = Slots.slot(link.key());
+      if (!Slots.isLink(link.key()) || !link.differs() || !slot.startsWith("/")) {
+        return;
+      }
+      ArrayChange.Builder count =
+          counts.computeIfAbsent(
+              Slots.arrayOf(slot, arrays),
+              array -> ArrayChange.newBuilder().setArray(Slots.path(array)));
+      boolean replaced = Objects.equals(slot, lastSlot);
+      if (link.after() != null) {
+        count.setChunksWritten(count.getChunksWritten() + 1);
+        count.setChunksRemoved(count.getChunksRemoved() - (replaced ? 1 : 0));
+      } else if (!replaced) {
+        count.setChunksRemoved(count.getChunksRemoved() + 1);
+      }
+      lastSlot = slot;
+    }
+  }
+}
