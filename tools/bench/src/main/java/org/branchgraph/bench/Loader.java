@@ -1,5 +1,17 @@
 package org.branchgraph.bench;
 
+import java.util.function.Function;
+import org.branchgraph.pump.Workers;
+import org.branchgraph.pump.LoadSpool;
+import org.branchgraph.pump.BulkLoad;
+import org.branchgraph.client.Values;
+import org.branchgraph.client.BulkLoads;
+import org.branchgraph.api.LoadState.Phase;
+import org.branchgraph.api.LoadState;
+import org.branchgraph.api.Link;
+import org.branchgraph.api.Entity;
+import java.util.function.BiConsumer;
+import java.util.concurrent.ThreadLocalRandom;
 import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -24,9 +36,10 @@ import org.branchgraph.client.LoadOrder;
 import org.branchgraph.client.Transaction;
 
 /**
- * Writes a basin to a branch as an import would: all entities and then all links, grouped by their
- * {@link LoadOrder}, so that a commit touches few shards. Until its links have come nothing reaches
- * an entity, so the caller must keep the collector off with a {@link LongRetention}.
+ * Writes a basin to a branch as an import would. A large one goes into an empty branch as one {@link
+ * BulkLoad}. Any other is committed: all entities and then all links, grouped by their {@link
+ * LoadOrder}, so that a commit touches few shards. Until its links have come nothing reaches an
+ * entity, so the caller must keep the collector off with a {@link LongRetention}.
  */
 final class Loader {
   private static final int WIDTH = 32;
@@ -55,6 +68,16 @@ final class Loader {
 
   /** Stands where a cross link has its key. */
   private static final int TREE = -1;
+
+  /** In a load by files, the same for the entity itself. */
+  private static final int ENTITY = -2;
+
+  /** In a load by files, marks a link's item at its target. */
+  private static final long AT_TARGET = 1L << (Integer.SIZE - 1);
+
+  private static final int RUN_BYTES = 12 << 20;
+  private static final int RUN_ROWS = 100_000;
+  private static final int RUNS_AT_ONCE = 8;
 
   /** Lists the things to write for one entity, each as a number and with its place in the order. */
   private interface Items {
@@ -114,7 +137,10 @@ final class Loader {
         Stream.generate(() -> Database.connect(anyNode)).limit(Math.min(nodes, WIDTH)).toList();
     try {
       List<Branch> branches = clients.stream().map(client -> client.branch(branch.info())).toList();
-      new Loader(graph, seed, branches, countShards(status, branch), team, progress).load();
+      var loader = new Loader(graph, seed, branches, countShards(status, branch), team, progress);
+      if (!loader.loadByFiles()) {
+        loader.load();
+      }
     } finally {
       clients.forEach(Database::close);
     }
@@ -132,6 +158,75 @@ final class Loader {
     return config.pinned()
         ? config
         : config.withNodes(status.getNodesList().stream().map(NodeStatus::getAddress).toList());
+  }
+
+  /** False, with nothing written, if the rows must be committed. */
+  private boolean loadByFiles() {
+    long rows = (long) (basin.size() * (1 + 2 * graph.linksPerEntity()));
+    if (rows < BulkLoads.ROWS_MIN) {
+      return false;
+    }
+    String job = "basin " + team.sum("job", ThreadLocalRandom.current().nextInt());
+    Function<Branch, BulkLoad> load = branch -> BulkLoads.into(branch, job);
+    BulkLoad own = load.apply(branches.getFirst());
+    if (team.sum("refusals", team.isFirst() && own.begin("").getPhase() != Phase.OPEN ? 1 : 0) > 0) {
+      return false;
+    }
+    long bytes = (long) basin.size() * (graph.contentBytes() + PROP_BYTES * graph.propsPerEntity());
+    int perRun = (int) Math.clamp((double) RUN_BYTES / bytes * rows, 1, RUN_ROWS);
+    var links = new AtomicLong();
+    deal(
+        "rows",
+        rows,
+        perRun,
+        RUNS_AT_ONCE,
+        this::listRows,
+        (branch, items) -> links.addAndGet(send(load.apply(branch), items)));
+    progress.accept("  This process has sent its rows");
+    long allLinks = team.sum("links", links.get());
+    LoadState end = team.isFirst() ? own.commit(basin.size(), allLinks) : null;
+    if (end != null && end.getPhase() != Phase.COMMITTED) {
+      progress.accept("  Committing the rows, since " + end.getRefusal().getMessage());
+    }
+    return team.sum("loaded", end != null && end.getPhase() == Phase.COMMITTED ? 1 : 0) > 0;
+  }
+
+  /** Returns the number of links. If the load has been undone, its end will say so. */
+  private long send(BulkLoad load, LongList items) {
+    var spool = new LoadSpool(new LoadSpool.InMemory());
+    for (long item : items) {
+      int entity = (int) (item & ~AT_TARGET);
+      if (item >> Integer.SIZE == ENTITY) {
+        spool.add(
+            Entity.newBuilder()
+                .setId(Basin.id(entity))
+                .setType(Basin.ENTITY_TYPE)
+                .addAllProps(Values.encode(basin.props(entity)))
+                .setContent(basin.content(entity))
+                .build());
+      } else if ((item & AT_TARGET) == 0) {
+        spool.addAtSource(linkOf(item));
+      } else {
+        spool.addAtTarget(linkOf(item & ~AT_TARGET));
+      }
+    }
+    load.send(spool, Workers.threads(1), _ -> {});
+    tell(spool.entities() + spool.links());
+    return spool.links();
+  }
+
+  private void listRows(int entity, Sink sink) {
+    int own = LoadOrder.ofEntity(Basin.id(entity));
+    sink.add(own, linkItem(entity, ENTITY));
+    if (hasTreeLink(entity)) {
+      sink.add(LoadOrder.ofEntity(treeSource(entity)), linkItem(entity, TREE));
+      sink.add(LoadOrder.ofEntity(treeTarget(entity)), linkItem(entity, TREE) | AT_TARGET);
+    }
+    int[] targets = basin.crossLinks(entity);
+    for (int key = 0; key < targets.length; key++) {
+      sink.add(own, linkItem(entity, key));
+      sink.add(LoadOrder.ofEntity(Basin.id(targets[key])), linkItem(entity, key) | AT_TARGET);
+    }
   }
 
   void load() {
@@ -158,10 +253,6 @@ final class Loader {
     team.meet("links");
   }
 
-  /**
-   * Cuts the order into ranges of up to one commit's items. Some generators share a pool of these,
-   * and each takes a few at a time, so that a slow one does less.
-   */
   private void write(
       String name,
       long count,
@@ -169,6 +260,20 @@ final class Loader {
       int atOnce,
       Items items,
       ObjLongConsumer<Transaction> edit) {
+    deal(name, count, perCommit, atOnce, items, (branch, some) -> commit(branch, some, edit));
+  }
+
+  /**
+   * Cuts the order into ranges of up to one commit's items. Some generators share a pool of these,
+   * and each takes a few at a time, so that a slow one does less.
+   */
+  private void deal(
+      String name,
+      long count,
+      int perCommit,
+      int atOnce,
+      Items items,
+      BiConsumer<Branch, LongList> work) {
     // A power of two, since only such ranges of a Z-order curve are rectangles.
     int bits = Long.SIZE - Long.numberOfLeadingZeros(count / perCommit);
     int groups = Math.ceilDiv(team.size(), POOL_GENERATORS);
@@ -188,7 +293,7 @@ final class Loader {
             return turn < turns.size() ? commitsOf(turns.get(turn), perCommit) : null;
           },
           atOnce,
-          each -> commit(branches.get(sent.getAndIncrement() % branches.size()), each, edit));
+          each -> work.accept(branches.get(sent.getAndIncrement() % branches.size()), each));
     }
   }
 
@@ -205,9 +310,13 @@ final class Loader {
 
   private void commit(Branch branch, LongList items, ObjLongConsumer<Transaction> edit) {
     Patience.commit(branch, tx -> items.forEach((long item) -> edit.accept(tx, item)));
+    tell(items.size());
+  }
+
+  private void tell(long edits) {
     long tenth = (long) (basin.size() * (1 + graph.linksPerEntity())) / team.size() / 10;
-    long done = written.addAndGet(items.size());
-    if (tenth >= TOLD_EDITS_MIN && done % tenth < items.size()) {
+    long done = written.addAndGet(edits);
+    if (tenth >= TOLD_EDITS_MIN && done % tenth < edits) {
       progress.accept("  " + 10 * (done / tenth) + "%");
     }
   }
@@ -243,7 +352,7 @@ final class Loader {
 
   private void listLinks(int entity, Sink sink) {
     String id = Basin.id(entity);
-    if (entity < basin.live() || basin.nextInGarbage(entity) >= 0) {
+    if (hasTreeLink(entity)) {
       sink.add(LoadOrder.ofLink(treeSource(entity), treeTarget(entity)), linkItem(entity, TREE));
     }
     int[] targets = basin.crossLinks(entity);
@@ -272,14 +381,25 @@ final class Loader {
   }
 
   private void link(Transaction tx, long item) {
+    Link link = linkOf(item);
+    tx.link(link.getSource(), link.getType(), link.getTarget(), link.getKey(), Map.of());
+  }
+
+  private Link linkOf(long item) {
     int entity = (int) item;
     int key = (int) (item >> Integer.SIZE);
+    Link.Builder link = Link.newBuilder();
     if (key == TREE) {
-      tx.link(treeSource(entity), Basin.TREE_LINK, treeTarget(entity), "0", Map.of());
-    } else {
-      String target = Basin.id(basin.crossLinks(entity)[key]);
-      tx.link(Basin.id(entity), Basin.CROSS_LINK, target, Integer.toString(key), Map.of());
+      link.setSource(treeSource(entity)).setType(Basin.TREE_LINK).setTarget(treeTarget(entity));
+      return link.setKey("0").build();
     }
+    link.setSource(Basin.id(entity)).setType(Basin.CROSS_LINK);
+    link.setTarget(Basin.id(basin.crossLinks(entity)[key]));
+    return link.setKey(Integer.toString(key)).build();
+  }
+
+  private boolean hasTreeLink(int entity) {
+    return entity < basin.live() || basin.nextInGarbage(entity) >= 0;
   }
 
   /** A live entity's tree link comes from its parent, and that of garbage leads to its group. */

@@ -28,11 +28,13 @@ public final class Youth {
    * and counts as written at its end.
    */
   public static boolean isAllYoung(CatalogView catalog, Branch branch, long old) {
+    Ages ages = Ages.at(catalog, old);
+    long ownOld = ages.before(old, Retention.of(catalog, branch.getId()) - catalog.retention());
     for (Branch each = branch; each != null; ) {
       Branch parent = catalog.branch(each.getParent());
       long longerBy = Retention.of(catalog, each.getId()) - catalog.retention();
-      long filledAt = Math.max(each.getRestoredAt(), each.getLoadedAt());
-      if ((filledAt != 0 && filledAt > Ages.at(catalog, old).before(old, longerBy))
+      if ((each.getRestoredAt() != 0 && each.getRestoredAt() > ages.before(old, longerBy))
+          || (each.getLoadedAt() != 0 && each.getLoadedAt() > ownOld)
           || (parent != null && parent.getMirror() && each.getForkedAt() > old)) {
         return true;
       }
