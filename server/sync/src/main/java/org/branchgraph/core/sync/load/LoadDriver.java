@@ -1,5 +1,8 @@
 package org.branchgraph.core.sync.load;
 
+import static java.util.Objects.requireNonNull;
+import org.branchgraph.core.shard.LoadRun;
+import java.util.HashMap;
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 
@@ -307,14 +310,18 @@ public final class LoadDriver {
 
   private List<LoadAnswer> tell(LoadCommand.Builder builder, Deadline deadline) {
     LoadCommand command = builder.build();
+    // A layer that is being filled splits all the time, and a round must not begin anew for each.
+    Map<LoadRun, LoadAnswer> answers = new HashMap<>();
+    Function<Shard, LoadAnswer> ask =
+        shard -> {
+          LoadRun range = LoadRuns.wholeOf(shard, command.getLayer());
+          if (!answers.containsKey(range)) {
+            answers.put(range, tell(shard, command, deadline));
+          }
+          return requireNonNull(answers.get(range));
+        };
     return router.routed(
-        deadline,
-        map ->
-            Parallel.map(
-                lane,
-                map.shardsOf(command.getLayer()),
-                SHARDS_AT_ONCE,
-                shard -> tell(shard, command, deadline)));
+        deadline, map -> Parallel.map(lane, map.shardsOf(command.getLayer()), SHARDS_AT_ONCE, ask));
   }
 
   private LoadAnswer tell(Shard shard, LoadCommand command, Deadline deadline) {
