@@ -1,17 +1,5 @@
 package org.branchgraph.bench;
 
-import java.util.function.Function;
-import org.branchgraph.pump.Workers;
-import org.branchgraph.pump.LoadSpool;
-import org.branchgraph.pump.BulkLoad;
-import org.branchgraph.client.Values;
-import org.branchgraph.client.BulkLoads;
-import org.branchgraph.api.LoadState.Phase;
-import org.branchgraph.api.LoadState;
-import org.branchgraph.api.Link;
-import org.branchgraph.api.Entity;
-import java.util.function.BiConsumer;
-import java.util.concurrent.ThreadLocalRandom;
 import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -20,26 +8,38 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.api.ClusterStatus;
+import org.branchgraph.api.Entity;
+import org.branchgraph.api.Link;
+import org.branchgraph.api.LoadState;
+import org.branchgraph.api.LoadState.Phase;
 import org.branchgraph.api.NodeStatus;
 import org.branchgraph.client.Branch;
+import org.branchgraph.client.BulkLoads;
 import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.LoadOrder;
 import org.branchgraph.client.Transaction;
+import org.branchgraph.client.Values;
+import org.branchgraph.pump.BulkLoad;
+import org.branchgraph.pump.LoadSpool;
+import org.branchgraph.pump.Workers;
 
 /**
- * Writes a basin to a branch as an import would. A large one goes into an empty branch as one {@link
- * BulkLoad}. Any other is committed: all entities and then all links, grouped by their {@link
- * LoadOrder}, so that a commit touches few shards. Until its links have come nothing reaches an
- * entity, so the caller must keep the collector off with a {@link LongRetention}.
+ * Writes a basin to a branch as an import would. A large one goes into an empty branch as one
+ * {@link BulkLoad}. Any other is committed: all entities and then all links, grouped by their
+ * {@link LoadOrder}, so that a commit touches few shards. Until its links have come nothing reaches
+ * an entity, so the caller must keep the collector off with a {@link LongRetention}.
  */
 final class Loader {
   private static final int WIDTH = 32;
@@ -169,7 +169,8 @@ final class Loader {
     String job = "basin " + team.sum("job", ThreadLocalRandom.current().nextInt());
     Function<Branch, BulkLoad> load = branch -> BulkLoads.into(branch, job);
     BulkLoad own = load.apply(branches.getFirst());
-    if (team.sum("refusals", team.isFirst() && own.begin("").getPhase() != Phase.OPEN ? 1 : 0) > 0) {
+    if (team.sum("refusals", team.isFirst() && own.begin("").getPhase() != Phase.OPEN ? 1 : 0)
+        > 0) {
       return false;
     }
     long bytes = (long) basin.size() * (graph.contentBytes() + PROP_BYTES * graph.propsPerEntity());

@@ -1,12 +1,11 @@
 package org.branchgraph.core.sync.load;
 
 import static java.util.Objects.requireNonNull;
-import org.branchgraph.core.shard.LoadRun;
-import java.util.HashMap;
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +32,7 @@ import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.LoadCommand;
 import org.branchgraph.core.shard.LoadCommand.Step;
+import org.branchgraph.core.shard.LoadRun;
 import org.branchgraph.core.shard.load.LoadAnswer;
 import org.branchgraph.core.shard.load.LoadCalls;
 import org.branchgraph.core.shard.load.Tally;
