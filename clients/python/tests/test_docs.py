@@ -104,6 +104,10 @@ def test_the_page_on_sharing(reader: Reader) -> None:
     reader.follow("docs/guide/sharing.md")
 
 
+def test_the_page_on_tables(reader: Reader) -> None:
+    reader.follow("docs/guide/tables.md")
+
+
 def test_the_page_on_history(reader: Reader) -> None:
     reader.follow("docs/guide/history.md")
 
