@@ -28,6 +28,7 @@ def change(branch: str, labels: Mapping[str, str | None]) -> pb.SetLabelsRequest
 
 
 def of_forks(forks: object) -> dict[str, pb.LabelSet]:
-    """Leaves out the forks that get none."""
+    """Leaves out the forks that get none. A dict with other values is just a list of names."""
     given = forks.items() if isinstance(forks, Mapping) else ()
-    return {name: pb.LabelSet(labels=labels) for name, its in given if (labels := checked(its))}
+    wanted = {name: checked(its) for name, its in given if isinstance(its, Mapping)}
+    return {name: pb.LabelSet(labels=labels) for name, labels in wanted.items() if labels}

@@ -1,5 +1,6 @@
 package org.branchgraph.files;
 
+import java.nio.channels.FileChannel;
 import static java.util.Objects.requireNonNull;
 import static org.branchgraph.files.BadValue.quote;
 
@@ -168,7 +169,8 @@ final class ParquetFile implements Table {
   }
 
   private void readInPieces(int group, Consumer<RowReaderBuilder> reading) throws IOException {
-    try (SmallerGroups pieces = guarded(() -> new SmallerGroups(file.path(), group, unread))) {
+    try (FileChannel bytes = FileChannel.open(file.path())) {
+ SmallerGroups pieces = guarded(() -> new SmallerGroups(bytes, group, unread));
       while (pieces.hasNext()) {
         try (var piece =
             guarded(() -> ParquetFileReader.open(dev.hardwood.InputFile.of(pieces.next())))) {

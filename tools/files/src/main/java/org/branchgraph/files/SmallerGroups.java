@@ -1,72 +1,86 @@
 package org.branchgraph.files;
 
-import java.io.BufferedInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
+
+import com.google.common.io.CountingInputStream;
 import java.io.InputStream;
-import java.lang.foreign.Arena;
-import java.nio.ByteBuffer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteOrder;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import org.apache.commons.compress.compressors.snappy.SnappyCompressorInputStream;
 import org.apache.commons.compress.compressors.zstandard.ZstdCompressorInputStream;
-import org.apache.parquet.ParquetReadOptions;
-import org.apache.parquet.bytes.ByteBufferAllocator;
 import org.apache.parquet.bytes.BytesInput;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.page.DataPage;
+import org.apache.parquet.column.page.DataPageV1;
+import org.apache.parquet.column.page.DataPageV2;
+import org.apache.parquet.column.page.DictionaryPage;
 import org.apache.parquet.column.page.PageReadStore;
-import org.apache.parquet.compression.CompressionCodecFactory;
-import org.apache.parquet.conf.PlainParquetConfiguration;
+import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
-import org.apache.parquet.hadoop.ParquetFileReader;
-import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DataPageHeaderV2;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Util;
+import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.io.ColumnIOFactory;
-import org.apache.parquet.io.DelegatingSeekableInputStream;
 import org.apache.parquet.io.RecordReader;
-import org.apache.parquet.io.SeekableInputStream;
 import org.apache.parquet.schema.MessageType;
+import java.util.zip.CRC32;
 
 /**
  * Cuts a row group into small Parquet files in memory. The library that imports takes at least
- * 16,384 rows at a time, however wide they are. Apache's, which is slower, takes a page at a time.
+ * 16,384 rows at a time, however wide they are. Apache's is slower, but can be fed single pages.
  */
-final class SmallerGroups implements AutoCloseable {
+final class SmallerGroups implements PageReadStore {
   private static final int FILE_BYTES = 4 << 20;
   private static final int SNAPPY_WINDOW_BYTES = 1 << 16;
 
-  /** Holds the group's compressed bytes, outside the heap. */
-  private final Arena arena = Arena.ofConfined();
+  /** The footer's length, and the magic number. */
+  private static final int TRAILER_BYTES = 8;
 
-  private final ParquetFileReader file;
+  private final ParquetMetadataConverter converter = new ParquetMetadataConverter();
+  private final FileChannel file;
+  private final RowGroup group;
   private final MessageType schema;
   private final RecordReader<Group> rows;
   private long left;
 
   /**
+   * @param file stays open
    * @param unread the columns to leave out
    */
-  SmallerGroups(Path path, int group, Set<String> unread) throws IOException {
-    var options =
-        ParquetReadOptions.builder(new PlainParquetConfiguration())
-            .withAllocator(new Allocator())
-            .withCodecFactory(new Codecs())
-            .build();
-    file = ParquetFileReader.open(new Input(path), options);
-    MessageType whole = file.getFileMetaData().getSchema();
-    schema =
-        new MessageType(
-            whole.getName(),
-            whole.getFields().stream().filter(it -> !unread.contains(it.getName())).toList());
-    file.setRequestedSchema(schema);
-    PageReadStore pages = file.readRowGroup(group);
-    left = pages.getRowCount();
-    rows =
-        new ColumnIOFactory()
-            .getColumnIO(schema, whole)
-            .getRecordReader(pages, new GroupRecordConverter(schema));
+  SmallerGroups(FileChannel file, int index, Set<String> unread) throws IOException {
+    this.file = file;
+    long end = file.size() - TRAILER_BYTES;
+    int length = ByteBuffer.wrap(from(end).readNBytes(Integer.BYTES)).order(ByteOrder.LITTLE_ENDIAN).getInt();
+    FileMetaData footer = Util.readFileMetaData(from(end - length));
+    group = footer.getRow_groups().get(index);
+    // It fails on the types that are newer than it, such as geometries.
+    footer.getSchema().stream()
+        .filter(field -> field.isSetLogicalType() && !field.getLogicalType().isSet())
+        .forEach(field -> field.unsetLogicalType());
+    MessageType whole = converter.fromParquetMetadata(footer.setRow_groups(List.of())).getFileMetaData().getSchema();
+    schema = new MessageType(whole.getName(), whole.getFields().stream().filter(it -> !unread.contains(it.getName())).toList());
+    left = group.getNum_rows();
+    rows = new ColumnIOFactory().getColumnIO(schema, whole).getRecordReader(this, new GroupRecordConverter(schema));
+  }
+
+  private InputStream from(long position) throws IOException {
+    return new BufferedInputStream(Channels.newInputStream(file.position(position)));
   }
 
   boolean hasNext() {
@@ -84,94 +98,124 @@ final class SmallerGroups implements AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
-    try (Arena _ = arena) {
-      file.close();
-    }
+  public long getRowCount() {
+    return group.getNum_rows();
   }
 
-  /** The library's own cannot fill a buffer outside the heap. */
-  private record Input(Path path) implements org.apache.parquet.io.InputFile {
-    @Override
-    public long getLength() throws IOException {
-      return Files.size(path);
-    }
-
-    @Override
-    public SeekableInputStream newStream() throws IOException {
-      FileChannel channel = FileChannel.open(path);
-      return new DelegatingSeekableInputStream(Channels.newInputStream(channel)) {
-        @Override
-        public long getPos() throws IOException {
-          return channel.position();
-        }
-
-        @Override
-        public void seek(long position) throws IOException {
-          channel.position(position);
-        }
-      };
-    }
+  @Override
+  public PageReader getPageReader(ColumnDescriptor column) {
+    return group.getColumns().stream()
+        .map(ColumnChunk::getMeta_data)
+        .filter(chunk -> chunk.getPath_in_schema().equals(List.of(column.getPath())))
+        .map(Pages::new)
+        .findAny()
+        .orElseThrow();
   }
 
-  /** The library's own need Hadoop for gzip. */
-  private static final class Codecs implements CompressionCodecFactory {
+  /** Those of one column. The library's own reader would hold them all. */
+  private final class Pages implements PageReader {
+    private final ColumnMetaData chunk;
+    private long position;
+    private long valuesLeft;
+    private byte[] stored = {};
+
+    Pages(ColumnMetaData chunk) {
+      this.chunk = chunk;
+      long dictionary = chunk.getDictionary_page_offset();
+      position = dictionary > 0 ? Math.min(dictionary, chunk.getData_page_offset()) : chunk.getData_page_offset();
+      valuesLeft = chunk.getNum_values();
+    }
+
     @Override
-    public BytesInputDecompressor getDecompressor(CompressionCodecName codec) {
-      return new BytesInputDecompressor() {
-        @Override
-        public BytesInput decompress(BytesInput bytes, int size) throws IOException {
-          try (InputStream in = unpacking(codec, bytes.toInputStream())) {
-            return BytesInput.from(in.readNBytes(size));
-          }
+    public long getTotalValueCount() {
+      return chunk.getNum_values();
+    }
+
+    @Override
+    public @Nullable DictionaryPage readDictionaryPage() {
+      long start = position;
+      PageHeader page = next();
+      if (!page.isSetDictionary_page_header()) {
+        position = start;
+        return null;
+      }
+      var header = page.getDictionary_page_header();
+      return new DictionaryPage(unpacked(0, page), header.getNum_values(), converter.getEncoding(header.getEncoding()));
+    }
+
+    @Override
+    public @Nullable DataPage readPage() {
+      while (valuesLeft > 0) {
+        PageHeader page = next();
+        if (page.isSetData_page_header() || page.isSetData_page_header_v2()) {
+          DataPage data = page.isSetData_page_header() ? firstVersion(page) : secondVersion(page);
+          valuesLeft -= data.getValueCount();
+          return data;
         }
+      }
+      return null;
+    }
 
-        @Override
-        public void decompress(ByteBuffer from, int packedSize, ByteBuffer to, int size)
-            throws IOException {
-          to.put(
-              decompress(BytesInput.from(from.slice(from.position(), packedSize)), size)
-                  .toInputStream()
-                  .readAllBytes());
+    private DataPage firstVersion(PageHeader page) {
+      DataPageHeader header = page.getData_page_header();
+      return new DataPageV1(
+          unpacked(0, page),
+          header.getNum_values(),
+          page.getUncompressed_page_size(),
+          null,
+          converter.getEncoding(header.getRepetition_level_encoding()),
+          converter.getEncoding(header.getDefinition_level_encoding()),
+          converter.getEncoding(header.getEncoding()));
+    }
+
+    private DataPage secondVersion(PageHeader page) {
+      DataPageHeaderV2 header = page.getData_page_header_v2();
+      int repetitions = header.getRepetition_levels_byte_length();
+      int levels = repetitions + header.getDefinition_levels_byte_length();
+      boolean isPacked = header.isIs_compressed() && levels < stored.length;
+      return DataPageV2.uncompressed(
+          header.getNum_rows(),
+          header.getNum_nulls(),
+          header.getNum_values(),
+          BytesInput.from(stored, 0, repetitions),
+          BytesInput.from(stored, repetitions, levels - repetitions),
+          converter.getEncoding(header.getEncoding()),
+          isPacked ? unpacked(levels, page) : BytesInput.from(stored, levels, stored.length - levels),
+          null);
+    }
+
+    /** Reads the next page, whose bytes are then {@link #stored}. */
+    private PageHeader next() {
+      try {
+        var in = new CountingInputStream(from(position));
+        PageHeader page = Util.readPageHeader(in);
+        stored = in.readNBytes(page.getCompressed_page_size());
+        position += in.getCount();
+        var crc = new CRC32();
+        crc.update(stored);
+        if (page.isSetCrc() && page.getCrc() != (int) crc.getValue()) {
+          throw new IOException("a page does not match its checksum");
         }
-
-        @Override
-        public void release() {}
-      };
+        return page;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
 
-    private static InputStream unpacking(CompressionCodecName codec, InputStream in)
-        throws IOException {
-      return switch (codec) {
-        case UNCOMPRESSED -> in;
-        case SNAPPY -> new SnappyCompressorInputStream(in, SNAPPY_WINDOW_BYTES);
-        case GZIP -> new GzipMembers(new BufferedInputStream(in));
-        case ZSTD -> new ZstdCompressorInputStream(in);
-        default -> throw new IOException("it is compressed with " + codec);
-      };
-    }
-
-    @Override
-    public BytesInputCompressor getCompressor(CompressionCodecName codec) {
-      throw new UnsupportedOperationException("it only reads");
-    }
-
-    @Override
-    public void release() {}
-  }
-
-  private final class Allocator implements ByteBufferAllocator {
-    @Override
-    public ByteBuffer allocate(int size) {
-      return arena.allocate(size).asByteBuffer();
-    }
-
-    @Override
-    public void release(ByteBuffer buffer) {}
-
-    @Override
-    public boolean isDirect() {
-      return true;
+    private BytesInput unpacked(int from, PageHeader page) {
+      var packed = new ByteArrayInputStream(stored, from, stored.length - from);
+      try (InputStream in =
+          switch (chunk.getCodec()) {
+            case UNCOMPRESSED -> packed;
+            case SNAPPY -> new SnappyCompressorInputStream(packed, SNAPPY_WINDOW_BYTES);
+            case GZIP -> new GzipMembers(new BufferedInputStream(packed));
+            case ZSTD -> new ZstdCompressorInputStream(packed);
+            default -> throw new IOException("it is compressed with " + chunk.getCodec());
+          }) {
+        return BytesInput.from(in.readNBytes(page.getUncompressed_page_size() - from));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
   }
 }

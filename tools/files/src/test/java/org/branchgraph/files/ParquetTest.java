@@ -1,5 +1,6 @@
 package org.branchgraph.files;
 
+import java.nio.channels.FileChannel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -246,7 +247,7 @@ class ParquetTest {
         "nested",
         "snappy",
         "zstd",
-        "by-duckdb",
+        "by-duckdb", "geometry-type", "gzip-second-version",
         "by-fastparquet",
         "by-polars",
         "decimals",
@@ -254,7 +255,8 @@ class ParquetTest {
       })
   void aGroupThatIsCutUpKeepsItsValues(String fixture) throws IOException {
     Path path = copy(fixture, fixture);
-    try (var pieces = new SmallerGroups(path, 0, Set.of())) {
+    try (var file = FileChannel.open(path)) {
+ var pieces = new SmallerGroups(file, 0, Set.of());
       assertThat(rowsOf(dev.hardwood.InputFile.of(pieces.next())))
           .isNotEmpty()
           .isEqualTo(rowsOf(dev.hardwood.InputFile.of(path)));

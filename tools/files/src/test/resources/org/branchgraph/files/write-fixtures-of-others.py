@@ -50,3 +50,7 @@ with tempfile.TemporaryDirectory() as folder:
     pd.DataFrame({"id": ["a"], "lead": wait}).to_parquet(folder, partition_cols=["lead"])
     shutil.copy(glob.glob(f"{folder}/*/*")[0], "by-lead.parquet")
 pq.write_metadata(pa.schema({"id": pa.string()}), "summary-of-none.parquet")
+duckdb.sql(
+    "COPY (SELECT 'a' AS id, 'POINT(1 2)'::GEOMETRY AS shape)"
+    " TO 'geometry-type.parquet' (GEOPARQUET_VERSION 'V2')"
+)

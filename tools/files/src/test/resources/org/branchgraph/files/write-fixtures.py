@@ -190,4 +190,11 @@ pq.write_table(
     compression="zstd",
     write_statistics=False,
 )
+pq.write_table(
+    pa.table({"id": ["a", "b"], "levels": [[1.5, None], None]}),
+    "gzip-second-version.parquet",
+    compression="gzip",
+    data_page_version="2.0",
+    write_page_checksum=True,
+)
 write("dotted", **{"skip": pa.array([1]), "id": pa.array(["a"]), "flow.max": pa.array([2])})
