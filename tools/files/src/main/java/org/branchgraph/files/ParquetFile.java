@@ -1,6 +1,5 @@
 package org.branchgraph.files;
 
-import java.nio.channels.FileChannel;
 import static java.util.Objects.requireNonNull;
 import static org.branchgraph.files.BadValue.quote;
 
@@ -25,6 +24,7 @@ import dev.hardwood.schema.SchemaNode.GroupNode;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.temporal.Temporal;
 import java.util.Arrays;
@@ -170,7 +170,7 @@ final class ParquetFile implements Table {
 
   private void readInPieces(int group, Consumer<RowReaderBuilder> reading) throws IOException {
     try (FileChannel bytes = FileChannel.open(file.path())) {
- SmallerGroups pieces = guarded(() -> new SmallerGroups(bytes, group, unread));
+      SmallerGroups pieces = guarded(() -> new SmallerGroups(bytes, group, unread));
       while (pieces.hasNext()) {
         try (var piece =
             guarded(() -> ParquetFileReader.open(dev.hardwood.InputFile.of(pieces.next())))) {

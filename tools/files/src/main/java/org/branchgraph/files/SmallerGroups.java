@@ -1,20 +1,21 @@
 package org.branchgraph.files;
 
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.CountingInputStream;
-import java.io.InputStream;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import java.io.BufferedInputStream;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
+import java.util.zip.CRC32;
 import org.apache.commons.compress.compressors.snappy.SnappyCompressorInputStream;
 import org.apache.commons.compress.compressors.zstandard.ZstdCompressorInputStream;
 import org.apache.parquet.bytes.BytesInput;
@@ -39,7 +40,7 @@ import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.io.ColumnIOFactory;
 import org.apache.parquet.io.RecordReader;
 import org.apache.parquet.schema.MessageType;
-import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts a row group into small Parquet files in memory. The library that imports takes at least
@@ -66,17 +67,30 @@ final class SmallerGroups implements PageReadStore {
   SmallerGroups(FileChannel file, int index, Set<String> unread) throws IOException {
     this.file = file;
     long end = file.size() - TRAILER_BYTES;
-    int length = ByteBuffer.wrap(from(end).readNBytes(Integer.BYTES)).order(ByteOrder.LITTLE_ENDIAN).getInt();
+    int length =
+        ByteBuffer.wrap(from(end).readNBytes(Integer.BYTES))
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .getInt();
     FileMetaData footer = Util.readFileMetaData(from(end - length));
-    group = footer.getRow_groups().get(index);
+    group = requireNonNull(footer.getRow_groups()).get(index);
     // It fails on the types that are newer than it, such as geometries.
-    footer.getSchema().stream()
-        .filter(field -> field.isSetLogicalType() && !field.getLogicalType().isSet())
+    requireNonNull(footer.getSchema()).stream()
+        .filter(field -> field.isSetLogicalType() && !requireNonNull(field.getLogicalType()).isSet())
         .forEach(field -> field.unsetLogicalType());
-    MessageType whole = converter.fromParquetMetadata(footer.setRow_groups(List.of())).getFileMetaData().getSchema();
-    schema = new MessageType(whole.getName(), whole.getFields().stream().filter(it -> !unread.contains(it.getName())).toList());
+    MessageType whole =
+        converter
+            .fromParquetMetadata(footer.setRow_groups(List.of()))
+            .getFileMetaData()
+            .getSchema();
+    schema =
+        new MessageType(
+            whole.getName(),
+            whole.getFields().stream().filter(it -> !unread.contains(it.getName())).toList());
     left = group.getNum_rows();
-    rows = new ColumnIOFactory().getColumnIO(schema, whole).getRecordReader(this, new GroupRecordConverter(schema));
+    rows =
+        new ColumnIOFactory()
+            .getColumnIO(schema, whole)
+            .getRecordReader(this, new GroupRecordConverter(schema));
   }
 
   private InputStream from(long position) throws IOException {
@@ -104,9 +118,9 @@ final class SmallerGroups implements PageReadStore {
 
   @Override
   public PageReader getPageReader(ColumnDescriptor column) {
-    return group.getColumns().stream()
-        .map(ColumnChunk::getMeta_data)
-        .filter(chunk -> chunk.getPath_in_schema().equals(List.of(column.getPath())))
+    return requireNonNull(group.getColumns()).stream()
+        .map(chunk -> requireNonNull(chunk.getMeta_data()))
+        .filter(chunk -> List.of(column.getPath()).equals(chunk.getPath_in_schema()))
         .map(Pages::new)
         .findAny()
         .orElseThrow();
@@ -122,7 +136,10 @@ final class SmallerGroups implements PageReadStore {
     Pages(ColumnMetaData chunk) {
       this.chunk = chunk;
       long dictionary = chunk.getDictionary_page_offset();
-      position = dictionary > 0 ? Math.min(dictionary, chunk.getData_page_offset()) : chunk.getData_page_offset();
+      position =
+          dictionary > 0
+              ? Math.min(dictionary, chunk.getData_page_offset())
+              : chunk.getData_page_offset();
       valuesLeft = chunk.getNum_values();
     }
 
@@ -139,8 +156,9 @@ final class SmallerGroups implements PageReadStore {
         position = start;
         return null;
       }
-      var header = page.getDictionary_page_header();
-      return new DictionaryPage(unpacked(0, page), header.getNum_values(), converter.getEncoding(header.getEncoding()));
+      var header = requireNonNull(page.getDictionary_page_header());
+      return new DictionaryPage(
+          unpacked(0, page), header.getNum_values(), converter.getEncoding(header.getEncoding()));
     }
 
     @Override
@@ -157,7 +175,7 @@ final class SmallerGroups implements PageReadStore {
     }
 
     private DataPage firstVersion(PageHeader page) {
-      DataPageHeader header = page.getData_page_header();
+      DataPageHeader header = requireNonNull(page.getData_page_header());
       return new DataPageV1(
           unpacked(0, page),
           header.getNum_values(),
@@ -169,7 +187,7 @@ final class SmallerGroups implements PageReadStore {
     }
 
     private DataPage secondVersion(PageHeader page) {
-      DataPageHeaderV2 header = page.getData_page_header_v2();
+      DataPageHeaderV2 header = requireNonNull(page.getData_page_header_v2());
       int repetitions = header.getRepetition_levels_byte_length();
       int levels = repetitions + header.getDefinition_levels_byte_length();
       boolean isPacked = header.isIs_compressed() && levels < stored.length;
@@ -180,7 +198,9 @@ final class SmallerGroups implements PageReadStore {
           BytesInput.from(stored, 0, repetitions),
           BytesInput.from(stored, repetitions, levels - repetitions),
           converter.getEncoding(header.getEncoding()),
-          isPacked ? unpacked(levels, page) : BytesInput.from(stored, levels, stored.length - levels),
+          isPacked
+              ? unpacked(levels, page)
+              : BytesInput.from(stored, levels, stored.length - levels),
           null);
     }
 
@@ -205,7 +225,7 @@ final class SmallerGroups implements PageReadStore {
     private BytesInput unpacked(int from, PageHeader page) {
       var packed = new ByteArrayInputStream(stored, from, stored.length - from);
       try (InputStream in =
-          switch (chunk.getCodec()) {
+          switch (requireNonNull(chunk.getCodec())) {
             case UNCOMPRESSED -> packed;
             case SNAPPY -> new SnappyCompressorInputStream(packed, SNAPPY_WINDOW_BYTES);
             case GZIP -> new GzipMembers(new BufferedInputStream(packed));

@@ -1,12 +1,12 @@
 package org.branchgraph.files;
 
-import java.nio.channels.FileChannel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.SchemaNode;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -247,7 +247,9 @@ class ParquetTest {
         "nested",
         "snappy",
         "zstd",
-        "by-duckdb", "geometry-type", "gzip-second-version",
+        "by-duckdb",
+        "geometry-type",
+        "gzip-second-version",
         "by-fastparquet",
         "by-polars",
         "decimals",
@@ -256,7 +258,7 @@ class ParquetTest {
   void aGroupThatIsCutUpKeepsItsValues(String fixture) throws IOException {
     Path path = copy(fixture, fixture);
     try (var file = FileChannel.open(path)) {
- var pieces = new SmallerGroups(file, 0, Set.of());
+      var pieces = new SmallerGroups(file, 0, Set.of());
       assertThat(rowsOf(dev.hardwood.InputFile.of(pieces.next())))
           .isNotEmpty()
           .isEqualTo(rowsOf(dev.hardwood.InputFile.of(path)));
