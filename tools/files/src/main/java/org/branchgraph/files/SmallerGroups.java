@@ -28,7 +28,6 @@ import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
-import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
@@ -75,7 +74,8 @@ final class SmallerGroups implements PageReadStore {
     group = requireNonNull(footer.getRow_groups()).get(index);
     // It fails on the types that are newer than it, such as geometries.
     requireNonNull(footer.getSchema()).stream()
-        .filter(field -> field.isSetLogicalType() && !requireNonNull(field.getLogicalType()).isSet())
+        .filter(
+            field -> field.isSetLogicalType() && !requireNonNull(field.getLogicalType()).isSet())
         .forEach(field -> field.unsetLogicalType());
     MessageType whole =
         converter
