@@ -29,10 +29,13 @@ final class Attempts {
   /** So many partners each get one call in so many. See journal/design/takeover.md. */
   private static final int STANDBYS = 2;
 
-  private static final int CALLS_PER_STANDBY = 256;
+  private static final int CALLS_PER_STANDBY = 1024;
+
+  /** So many times as many calls open the connection, without using it. */
+  private static final int TIMES_TO_CONNECT = 4;
 
   /** A cold one gets so many times as much, which has its code compiled within a minute. */
-  private static final int TIMES_WHILE_COLD = 16;
+  private static final int TIMES_WHILE_COLD = 64;
 
   private final Nodes nodes;
 
@@ -107,9 +110,10 @@ final class Attempts {
     Node partner = due && nodes.knows(hint) ? nodes.healthyPartner(hint, draw % STANDBYS) : null;
     Node standby = partner == null || lane == 0 ? partner : lanes.onLane(partner.address(), lane);
     if (standby != null
-        && (draw < STANDBYS || standby.isCold())
+        && (draw < STANDBYS * TIMES_TO_CONNECT || standby.isCold())
         && standby.isHealthy()
-        && standby.session().isGreeted()) {
+        && standby.session().isGreeted()
+        && (draw < STANDBYS || standby.isCold())) {
       startsNow();
       return standby;
     }

@@ -87,7 +87,7 @@ class StallTest {
     assertThat(partner.commits()).hasSizeGreaterThanOrEqualTo(3);
   }
 
-  /** At the usual share, 100,000 commits would bring it about 400. */
+  /** At the usual share, 100,000 commits would bring it about 100. */
   @Test
   void aPartnerThatSaysThatItIsColdGetsFarMore() {
     partner.partners = List.of(leader.address());
