@@ -2,6 +2,8 @@ package org.branchgraph.sim.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.branchgraph.pump.Pump;
+import org.branchgraph.sim.client.SimWorkers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +53,26 @@ class NoisyHostsTest {
               .map(shard -> nodes.get(cluster.replication().leaderOf(shard.getId())))
               .map(node -> node.host().machine())
               .doesNotContainAnyElementsOf(noisy);
+        });
+  }
+
+  @Test
+  void aQuietPartnerKeepsAllItsNodesLeading() {
+    Seeds.run(
+        1,
+        world -> {
+          List<Machine> machines = new ArrayList<>();
+          SimCluster partner = start(world, machines, () -> 1);
+          SimCluster source = SimCluster.start(world, SimSpec.of(1).named("source"));
+          new Pump(source.client().remote(), new SimWorkers(world, 2))
+              .sync(partner.client().remote(), "lab", List.of("main"), 0, _ -> {});
+          machines.subList(0, 2).forEach(machine -> machine.setProcessorShare(0.4));
+
+          world.sleep(60_000);
+
+          assertThat(partner.node(0).gateway().router().map().shards())
+              .map(shard -> partner.replication().leaderOf(shard.getId()))
+              .containsAll(partner.nodes().stream().map(SimNode::address).toList());
         });
   }
 

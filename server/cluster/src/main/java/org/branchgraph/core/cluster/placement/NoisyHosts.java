@@ -85,6 +85,10 @@ final class NoisyHosts {
   }
 
   static void moveLeaders(Census census, Plan plan) {
+    // Idle machines seem noisy, and the next sync needs every node to lead, not a third of them.
+    if (!plan.isBusy() && census.receivesSyncs()) {
+      return;
+    }
     for (Census.Group group : census.groups()) {
       Seat from = plan.sender(group);
       boolean catalog = group.id() == CatalogMachine.GROUP;

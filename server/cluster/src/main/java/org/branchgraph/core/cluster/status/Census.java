@@ -182,7 +182,11 @@ public final class Census {
   public boolean isBusy() {
     return areBusy(reports.values())
         && (areBusy(reports.values(), SYNC_READS_PER_NODE)
-            || view.branches().noneMatch(Branch::getMirror));
+            || !receivesSyncs());
+  }
+
+  public boolean receivesSyncs() {
+    return view.branches().anyMatch(Branch::getMirror);
   }
 
   static boolean areBusy(Collection<NodeReport> nodes) {
