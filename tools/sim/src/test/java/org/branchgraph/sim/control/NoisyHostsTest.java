@@ -2,8 +2,6 @@ package org.branchgraph.sim.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.branchgraph.pump.Pump;
-import org.branchgraph.sim.client.SimWorkers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,11 +12,13 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimWorkers;
 import org.branchgraph.sim.world.Machine;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;

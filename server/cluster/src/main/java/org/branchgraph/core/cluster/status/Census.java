@@ -181,8 +181,7 @@ public final class Census {
   /** Whether the nodes that have any work are busy, on average. */
   public boolean isBusy() {
     return areBusy(reports.values())
-        && (areBusy(reports.values(), SYNC_READS_PER_NODE)
-            || !receivesSyncs());
+        && (areBusy(reports.values(), SYNC_READS_PER_NODE) || !receivesSyncs());
   }
 
   public boolean receivesSyncs() {
