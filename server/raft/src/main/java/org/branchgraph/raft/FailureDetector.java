@@ -1,5 +1,7 @@
 package org.branchgraph.raft;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * waited in vain. So a quiet group costs nothing. A wrong verdict costs an election at most.
  */
 final class FailureDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
   private static final long MILLISECOND = 1_000_000;
 
   /** Of a stream that is watched. The gaps of a slower one would cost too many probes. */
@@ -56,6 +59,7 @@ final class FailureDetector {
   }
 
   private final Lane lane;
+  private final String peer;
 
   /** Those that have had messages since the stream was last looked at. */
   private final Set<Follower> busy = new LinkedHashSet<>();
@@ -73,7 +77,8 @@ final class FailureDetector {
   private boolean silent;
   private long silentSinceNanos;
 
-  FailureDetector(Lane lane) {
+  FailureDetector(Lane lane, String peer) {
+    this.peer = peer;
     this.lane = lane;
     messageNanos = lane.nanos();
     measuredNanos = messageNanos;
@@ -159,9 +164,16 @@ final class FailureDetector {
 
   /** The peer has been heard. */
   void alive() {
+    if (silent && !doubting.isEmpty()) {
+      LOG.info("{} answers again, {} ms after it was missed", peer, millisSilent());
+    }
     wait = null;
     silent = false;
     doubting.clear();
+  }
+
+  private long millisSilent() {
+    return (lane.nanos() - silentSinceNanos) / MILLISECOND;
   }
 
   /** By the upper quartile, so that it grows with the jitter and not with a few stalls. */

@@ -112,7 +112,7 @@ final class LaneDriver {
   }
 
   FailureDetector detectorOf(String node) {
-    return detectors.computeIfAbsent(node, unused -> new FailureDetector(lane));
+    return detectors.computeIfAbsent(node, peer -> new FailureDetector(lane, peer));
   }
 
   Cohorts cohorts() {

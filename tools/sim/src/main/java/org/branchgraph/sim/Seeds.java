@@ -30,6 +30,18 @@ public final class Seeds {
     forEach(usualCount, seed -> World.run(seed, script));
   }
 
+  /**
+   * For a known issue that only some seeds show. It costs few of them while the bug is there, and
+   * any change of the schedule is most unlikely to hide it from all.
+   */
+  public static void runUntilOneFails(int countMax, Consumer<World> script) {
+    if (Long.getLong("sim.seed") != null || Integer.getInteger("sim.seeds") != null) {
+      run(countMax, script);
+    } else {
+      LongStream.rangeClosed(1, countMax).forEach(seed -> World.run(seed, script));
+    }
+  }
+
   public static void forEach(int usualCount, LongConsumer test) {
     Long first = Long.getLong("sim.seed");
     long from = first == null ? 1 : first;

@@ -117,9 +117,6 @@ class ContainmentTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "the successor stays on a machine that leads other forks, and is nearly full then",
-      failsWith = "the p99 of STRONG")
   void aMachineWithPackedLeadersFreezes() {
     absentMachine(4, SimNode::pause, SimNode::resume);
   }

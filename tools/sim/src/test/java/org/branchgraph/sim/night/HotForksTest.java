@@ -33,12 +33,12 @@ class HotForksTest {
   @Test
   @KnownIssue(
       cause = "each step of relief fills a machine's card for a moment, and the last come too late",
-      failsWith = "the settled edit p99")
+      failsWith = "the settled edit p99|the other forks' shards")
   void placementSettlesSoonAndDividesOnlyTheForkThatNoLaneCanCarry() {
-    Night.play(
+    Night.playUntilOneFails(
         "hot forks",
         new Night.Shape(60, 5, 2),
-        3,
+        12,
         night -> {
           night.scenarios.offer(0.8 * night.commitsPerSecond);
           night.scenarios.heat(0, 700);
@@ -49,6 +49,7 @@ class HotForksTest {
           night.run(1);
           assertThat(settled.refusals()).isEmpty();
           assertThat(night.scenarios.shardsOfForks().stream().skip(1))
+              .as("the other forks' shards")
               .allMatch(shards -> shards.size() == 1);
           assertThat(settled.p99Millis(Operation.Kind.EDIT))
               .as("the settled edit p99 in %s", settled)

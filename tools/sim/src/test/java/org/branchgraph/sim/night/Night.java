@@ -1,5 +1,6 @@
 package org.branchgraph.sim.night;
 
+import org.branchgraph.core.catalog.CatalogView;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -78,9 +79,15 @@ final class Night {
   }
 
   static void play(String title, Shape shape, int seeds, Consumer<Night> script) {
-    Seeds.run(
-        seeds,
-        world -> {
+    Seeds.run(seeds, staged(title, shape, script));
+  }
+
+  static void playUntilOneFails(String title, Shape shape, int seeds, Consumer<Night> script) {
+    Seeds.runUntilOneFails(seeds, staged(title, shape, script));
+  }
+
+  private static Consumer<World> staged(String title, Shape shape, Consumer<Night> script) {
+    return world -> {
           Night night = new Night(world, shape);
           try {
             script.accept(night);
@@ -92,7 +99,7 @@ final class Night {
                       .collect(Collectors.joining("\n", title + "\n", "")));
             }
           }
-        });
+        };
   }
 
   /** Lets the load run. The figures are final only once its operations have ended. */
@@ -128,13 +135,14 @@ final class Night {
     Map<Integer, String> leaders = new HashMap<>();
     Runnable look =
         () -> {
-          for (Shard shard : scenarios.map().shards()) {
+          CatalogView map = scenarios.newestMap();
+          for (Shard shard : map.shards()) {
             String leader = cluster.replication().leaderOf(shard.getId());
             String former = leader == null ? null : leaders.put(shard.getId(), leader);
             if (former != null
                 && !former.equals(leader)
                 && shard.getMembers(0).getNode().equals(former)
-                && GroupChanges.of(scenarios.map(), shard.getId()) == null) {
+                && GroupChanges.of(map, shard.getId()) == null) {
               lost.add(shard.getId());
             }
           }

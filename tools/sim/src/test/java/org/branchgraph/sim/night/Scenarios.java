@@ -162,9 +162,21 @@ final class Scenarios {
     return operations;
   }
 
-  /** The newest copy of the catalog that any node has. */
+  /** The copy of the catalog that the clients go by, which is up to a tick old. */
   CatalogView map() {
     return map;
+  }
+
+  /** The newest copy that any running node has. */
+  CatalogView newestMap() {
+    return cluster.nodes().stream()
+        .filter(Scenarios::isRunning)
+        .map(node -> node.gateway().router().map())
+        .reduce(map, (one, other) -> other.version() > one.version() ? other : one);
+  }
+
+  private static boolean isRunning(SimNode node) {
+    return node.isReady() && Objects.requireNonNull(node.host().process()).isRunning();
   }
 
   /** The node that each fork's client uses, the busiest fork's first. */
@@ -183,13 +195,10 @@ final class Scenarios {
   }
 
   private void followLeaders() {
-    for (SimNode node : cluster.nodes()) {
-      if (node.isReady() && Objects.requireNonNull(node.host().process()).isRunning()) {
-        heardMillis.put(node, world.millis());
-        CatalogView copy = node.gateway().router().map();
-        map = copy.version() > map.version() ? copy : map;
-      }
-    }
+    cluster.nodes().stream()
+        .filter(Scenarios::isRunning)
+        .forEach(node -> heardMillis.put(node, world.millis()));
+    map = newestMap();
     Map<Integer, SimNode> best = new HashMap<>();
     for (Scenario scenario : scenarios) {
       Shard shard = map.shardAt(Keys.firstPosition(scenario.fork.getId()));

@@ -45,6 +45,9 @@ public final class SlowLeader {
   /** A pause, however long, spoils only one look, and is over by the time that it is seen. */
   private static final int BAD_LOOKS = 5;
 
+  /** For a lane that keeps up all the same. A shorter spell costs less than a change of leader. */
+  private static final int BAD_LOOKS_UNLESS_FULL = 12;
+
   private static final int RATE_LOOKS = 3;
   private static final double AT_WORK_REQUESTS = 100;
 
@@ -179,9 +182,10 @@ public final class SlowLeader {
     }
     Trouble trouble =
         !rates.isEmpty() && (atWork || fitness.isClusterBusy()) ? judge(own, requests) : null;
-    badLooks = Math.clamp(badLooks + (trouble == null ? -1 : 1), 0, BAD_LOOKS);
+    badLooks = Math.clamp(badLooks + (trouble == null ? -1 : 1), 0, BAD_LOOKS_UNLESS_FULL);
     tries = badLooks == 0 ? 0 : tries;
-    if (trouble != null && badLooks == BAD_LOOKS && nextTry.passed()) {
+    boolean keepsUp = trouble == Trouble.PROCESSOR && own.getBusy() < FULL;
+    if (trouble != null && badLooks >= (keepsUp ? BAD_LOOKS_UNLESS_FULL : BAD_LOOKS) && nextTry.passed()) {
       lane.start(() -> handOverAll(trouble, own)).onDone(unused -> lookAgain(true));
     } else if (retest != null && retest.passed()) {
       lane.start(this::testAgain).onDone(unused -> lookAgain(true));
