@@ -1,5 +1,7 @@
 package org.branchgraph.core.image;
 
+import org.branchgraph.core.cluster.status.Census;
+import java.util.HashMap;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
@@ -37,10 +39,18 @@ final class Holder {
   /** A keeper renews a lease every second. After so long a silence, a successor is called. */
   private static final long SILENCE_MILLIS = 4000;
 
+  private static final double SAMPLE_SECONDS_MIN = 0.5;
+
   private record Lease(ReservePart terms, Deadline end) {}
 
   /** One lane's replicas. */
-  private record Hosted(Lane lane, Replicas replicas) {}
+  private record Hosted(Lane lane, Replicas replicas) {
+    Map<Integer, Long> requestsOf(Set<Integer> shards) {
+      return replicas.all().stream()
+          .filter(replica -> replica.isLeader() && shards.contains(replica.id()))
+          .collect(Collectors.toMap(Replica::id, it -> it.load().commits() + it.load().reads()));
+    }
+  }
 
   private final ImageMemory memory;
   private final List<Hosted> hosted = new ArrayList<>();
@@ -49,6 +59,10 @@ final class Holder {
   private final Map<PartName, HeldPart> parts = new ConcurrentHashMap<>();
 
   private final Map<PartName, Lease> leases = new LinkedHashMap<>();
+
+  private Map<Integer, Long> sampled = Map.of();
+  private long sampledNanos = Long.MIN_VALUE / 2;
+  private boolean atWork;
 
   Holder(ImageMemory memory) {
     this.memory = memory;
@@ -144,7 +158,7 @@ final class Holder {
   }
 
   private void reserve(ReservePart request, Rpc rpc, Catalog catalog) {
-    memory.setLeadsForks(leadsForks(rpc.lane(), catalog.view()));
+    memory.setLeadsForks(!requestsOfLedForks(rpc.lane(), catalog.view()).isEmpty());
     PartName name = request.getName();
     if (!parts.containsKey(name)) {
       HeldPart part = emptyPart(request);
@@ -172,9 +186,12 @@ final class Holder {
         : new DepthFirstPart(memory, request.getLists());
   }
 
-  /** A node that has come to lead forks needs the memory for their cache, and gives the part up. */
+  /**
+   * A node that has come to lead forks at work needs the memory for their cache, and gives the part
+   * up. Idle ones do not count: when many come and go, every node leads some.
+   */
   private void renew(PartName name, Lane lane, Catalog catalog) {
-    memory.setLeadsForks(leadsForks(lane, catalog.view()));
+    memory.setLeadsForks(leadsForksAtWork(lane, catalog.view()));
     if (memory.isOverdrawn() && parts.get(name) instanceof HeldPart part) {
       leases.keySet().stream()
           .filter(each -> part.equals(parts.get(each)))
@@ -187,17 +204,30 @@ final class Holder {
     }
   }
 
-  private boolean leadsForks(Lane lane, CatalogView catalog) {
+  private boolean leadsForksAtWork(Lane lane, CatalogView catalog) {
+    Map<Integer, Long> requests = requestsOfLedForks(lane, catalog);
+    double seconds = (lane.nanos() - sampledNanos) / 1e9;
+    if (seconds >= SAMPLE_SECONDS_MIN) {
+      long served =
+          requests.entrySet().stream()
+              .mapToLong(now -> now.getValue() - sampled.getOrDefault(now.getKey(), now.getValue()))
+              .sum();
+      atWork = served >= Census.BUSY_REQUESTS * seconds;
+      sampled = requests;
+      sampledNanos = lane.nanos();
+    }
+    return atWork;
+  }
+
+  /** The running totals of the shards of forks that this node leads. */
+  private Map<Integer, Long> requestsOfLedForks(Lane lane, CatalogView catalog) {
     Set<Integer> shards =
         Placement.shardsOfForks(catalog).stream().map(Shard::getId).collect(Collectors.toSet());
-    Predicate<Replica> leadsOne = replica -> replica.isLeader() && shards.contains(replica.id());
-    List<Promise<Boolean>> byLane =
-        hosted.stream()
-            .map(
-                each ->
-                    lane.on(each.lane(), () -> each.replicas().all().stream().anyMatch(leadsOne)))
-            .toList();
-    return Promise.awaitAll(byLane).contains(true);
+    List<Promise<Map<Integer, Long>>> byLane =
+        hosted.stream().map(each -> lane.on(each.lane(), () -> each.requestsOf(shards))).toList();
+    Map<Integer, Long> all = new HashMap<>();
+    Promise.awaitAll(byLane).forEach(all::putAll);
+    return all;
   }
 
   private void watchLease(PartName name, Rpc rpc, Catalog catalog) {

@@ -408,7 +408,7 @@ class EntityImageTest {
   }
 
   @Test
-  void aHolderThatComesToLeadForksGivesItsPartUp() {
+  void aHolderThatComesToLeadForksGivesItsPartUpOnceTheyAreAtWork() {
     Seeds.run(
         2,
         world -> {
@@ -430,7 +430,17 @@ class EntityImageTest {
           }
 
           river.cluster.replication().usurp(shard.getId(), holder.address());
-          world.sleep(3000);
+          world.sleep(2500);
+          assertThat(river.cluster.leaderOf(shard.getId())).isSameAs(holder);
+          assertThat(holder.images().limitBytes()).isGreaterThan(River.INHERITED_BYTES);
+
+          SimBranch busy = river.cluster.client(holder).branch(fork);
+          river.cluster.replication().usurp(shard.getId(), holder.address());
+          for (int i = 0; i < 1000; i++) {
+            String id = "new" + i;
+            world.start(() -> busy.write(tx -> tx.create(id, "T", Map.of())));
+            world.sleep(3);
+          }
           assertThat(river.cluster.leaderOf(shard.getId())).isSameAs(holder);
           assertThat(holder.images().limitBytes()).isEqualTo(River.INHERITED_BYTES);
         });
