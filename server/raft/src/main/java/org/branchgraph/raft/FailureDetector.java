@@ -1,13 +1,13 @@
 package org.branchgraph.raft;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.branchgraph.core.runtime.Lane;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds out within some round trips that one peer has fallen silent, for all members of a lane that

@@ -1,24 +1,23 @@
 package org.branchgraph.core.image;
 
-import org.branchgraph.core.cluster.status.Census;
-import java.util.HashMap;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.cluster.status.Census;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;

@@ -1,6 +1,5 @@
 package org.branchgraph.sim.night;
 
-import org.branchgraph.core.catalog.CatalogView;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -11,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.cluster.GroupChanges;
@@ -88,18 +88,18 @@ final class Night {
 
   private static Consumer<World> staged(String title, Shape shape, Consumer<Night> script) {
     return world -> {
-          Night night = new Night(world, shape);
-          try {
-            script.accept(night);
-          } finally {
-            if (System.getProperty("sim.report") != null) {
-              System.out.println(
-                  night.periods.stream()
-                      .map(Period::toString)
-                      .collect(Collectors.joining("\n", title + "\n", "")));
-            }
-          }
-        };
+      Night night = new Night(world, shape);
+      try {
+        script.accept(night);
+      } finally {
+        if (System.getProperty("sim.report") != null) {
+          System.out.println(
+              night.periods.stream()
+                  .map(Period::toString)
+                  .collect(Collectors.joining("\n", title + "\n", "")));
+        }
+      }
+    };
   }
 
   /** Lets the load run. The figures are final only once its operations have ended. */

@@ -185,7 +185,9 @@ public final class SlowLeader {
     badLooks = Math.clamp(badLooks + (trouble == null ? -1 : 1), 0, BAD_LOOKS_UNLESS_FULL);
     tries = badLooks == 0 ? 0 : tries;
     boolean keepsUp = trouble == Trouble.PROCESSOR && own.getBusy() < FULL;
-    if (trouble != null && badLooks >= (keepsUp ? BAD_LOOKS_UNLESS_FULL : BAD_LOOKS) && nextTry.passed()) {
+    if (trouble != null
+        && badLooks >= (keepsUp ? BAD_LOOKS_UNLESS_FULL : BAD_LOOKS)
+        && nextTry.passed()) {
       lane.start(() -> handOverAll(trouble, own)).onDone(unused -> lookAgain(true));
     } else if (retest != null && retest.passed()) {
       lane.start(this::testAgain).onDone(unused -> lookAgain(true));
