@@ -39,7 +39,7 @@ final class Rehearsal implements WarmUp {
   private static final long BUSY_MILLIS_PER_LOOK = 700;
 
   /** The compiler never quite stops. It is over once the last few looks average less than this. */
-  private static final long QUIET_MILLIS_PER_LOOK = 400;
+  private static final long QUIET_MILLIS_PER_LOOK = 700;
 
   private static final int QUIET_LOOKS = 4;
 

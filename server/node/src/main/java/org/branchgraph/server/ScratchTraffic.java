@@ -52,7 +52,8 @@ final class ScratchTraffic implements AutoCloseable {
   private static final long CALL_SECONDS = 10;
   private static final Duration USER_PAUSE = Duration.ofMillis(5);
   private static final Duration GIVING_WAY_PAUSE = Duration.ofMillis(40);
-  private static final Duration UPKEEP_PAUSE = Duration.ofSeconds(1);
+  private static final Duration VISIT_PAUSE = Duration.ofSeconds(1);
+  private static final Duration UPKEEP_PAUSE = Duration.ofSeconds(4);
 
   private final ScratchCluster cluster;
   private final Channel first;
@@ -84,7 +85,7 @@ final class ScratchTraffic implements AutoCloseable {
     IntStream.range(0, USERS).forEach(i -> users.repeat(this::transact, USER_PAUSE));
     users.repeat(this::upkeep, UPKEEP_PAUSE);
     users.repeat(this::moveReplica, UPKEEP_PAUSE);
-    users.repeat(this::visit, UPKEEP_PAUSE);
+    users.repeat(this::visit, VISIT_PAUSE);
   }
 
   long transactions() {
