@@ -205,6 +205,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [store-in-the-simulation](design/store-in-the-simulation.md) | The real store in the simulation |
 | [job-gates](design/job-gates.md) | Gates that a stuck job cannot block |
 | [whole-test](design/whole-test.md) | Making the whole test runnable |
+| [test-rig](design/test-rig.md) | Generators that do not set the result, and phases that overlap |
 
 ## Measurements
 

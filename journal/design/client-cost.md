@@ -50,3 +50,25 @@ What remains is flat: a fifth decoding, a fifth making the calls, and nothing el
 With a growing heap, 8% of the generator's time went to first touches of fresh pages. A backlog made it grow
 further, with pauses of up to 750 ms that made the backlog worse. The young generation is now fixed at 512 MB, and a
 pause takes about 5 ms.
+
+## Many clients, and their timers
+
+A scenario's client has about 140 calls a second, so nothing is batched, and wake-ups are all. On 1,000 nodes a generator with 94 such clients [was as busy at 3,000 commits a second as at 19,000](test-rig.md#why-the-generators-were-full).
+
+- **Each client had its own I/O threads.** Now all clients of a process share one for two cores. They keep their own connections, routes and caches.
+- **Netty's loop spins before a timer.** It rounds its wait to the nearest millisecond, and polls if that is none. The watch for stalls sets a timer every 8 ms. In one profile with shared threads the spinning was over half of their time. The loop now rounds up.
+- Each session had a tick of its own. A thread's sessions now share one. All rows below have that.
+
+The whole test's mix at 3,200 commits a second from 94 clients on four cores, to three nodes with TLS. The four variants ran side by side on a quiet AMD EPYC machine, six times.
+
+| | Client µs a commit, median and range | Edit p99, ms |
+| --- | --- | --- |
+| Threads for each client | 530; 473 to 603 | 21 to 34 |
+| Without the spinning | 446; 379 to 542 | 21 to 35 |
+| Shared threads | 223; 201 to 272 | 22 to 60 |
+| **Both** | 237; 202 to 267 | 21 to 33 |
+
+So a process with one client gains a sixth, and one with many over half. With shared threads the rounding gained nothing in these runs, against what the profile had promised.
+The rest is flat: the kernel's writes, reads and waits are 39%, and sealing with TLS 9%.
+
+**The packets did not fall**: the nodes received 3.0 to 3.5 for a commit in all variants. Across machines a light client sent 1.2 and received 1.03 for an operation, and the floor is one each way. Less needs calls to wait for company, and a client's come 7 ms apart.

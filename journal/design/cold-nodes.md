@@ -73,3 +73,22 @@ The generator's JVM is cold too, and had two cores. That may be the first six se
 **The warm-up is dear.** Alone on a machine it takes 55 to 70 core-seconds, of which the compilers have 17 to 20. I expected bursts of 32 pipelined requests to halve that, since lone requests pay mostly for waking lanes.
 They gave three times the transactions for the same time, but the compiler finished no sooner: the code runs slowly until it is compiled, however often it is called. They stay, since the night's requests come in bursts, and there are now 6 users in place of 16, to leave the compiler more of a crowded machine.
 Thresholds at a tenth had the compilers use 32 core-seconds in place of 20. On machines with less than a core for each node, the warm-up ends at its limit of 90 s.
+
+## A shorter warm-up
+
+[At full size](../measurements/whole-test-full.md) all nodes ran into the limit of 90 s, and the command said nothing of it. It now counts the nodes that did not finish.
+
+On one core the compiler got under a fifth of the time, since a dozen threads of traffic competed with it. And the bursts went to any lane, so the path of a fork's own leader, which is the night's, got few of them.
+Now they follow the replies to the leader's lane, and are twice as many. The users pause while the compiler is busy.
+
+| One process on one core, one run each | Core-seconds until the compiler first works less than half of a second |
+| --- | --- |
+| Before | Over 74 |
+| Bursts to the leader | 59 |
+| And more bursts, with pauses | 51 |
+
+These include 7 s in which a real node would have its classes already. The scratch cluster's passes and moves now come every 4 s, and the warm-up ends after 45,000 transactions once the compiler works under 70% of the time.
+Five nodes on four cores then took **71 s where they had taken 94**. A night of 40 s after that cost 946 µs a commit against 1,042, and its edit p99 was under 50 ms from the fourth second, against the sixth. Each is one run, at different times on a busy machine.
+Without the last two changes it took 92 s.
+
+**The floor of 25 s is out of this design's reach.** A method is optimized only after thousands of calls, which run slowly until then, and the profile of the lanes is flat. Only profiles that are recorded ahead of time would spare those calls.

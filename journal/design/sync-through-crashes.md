@@ -97,7 +97,7 @@ About eleven of the twelve cores work. The read-back that went was small, and co
 
 ## What still stands in the way
 
-**500,000 records a second through crashes has not been shown.**
+**500,000 records a second through crashes has not been shown.** The run on 1,000 nodes made 462,000, while [only a third of the partner's nodes led](../bugs/sync/a-third-of-the-partner-leads.md). In its first 25 s a call took 5 s, half of it at the partner, and both sides were cold.
 
 - **A restart costs about 12 core-seconds.** On ten cores, the 36 crashes raised the partner's cost from 190 core-seconds to 620. In a restarted node's first 20 s the compilers took 37%, and its start 14%. No JVM lives over 24 s in this test, so the cold figure counts.
   50 million records at 66 µs and 36 restarts are 3,700 core-seconds, or three cores a node. The tenth across machines cost 200 µs a record with its restarts, so there even eight may be too few.

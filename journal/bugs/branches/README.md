@@ -10,6 +10,7 @@
 | [cut-off-node-keeps-a-token](cut-off-node-keeps-a-token.md) | A node that is cut off accepts a revoked token |
 | [deleted-tag-from-before-a-rebase](deleted-tag-from-before-a-rebase.md) | An open transaction lost its snapshot with a tag from before a rebase |
 | [deleted-wide-fork-read](deleted-wide-fork-read.md) | A deleted fork on two shards still served strong reads |
+| [empty-forks-take-the-image](empty-forks-take-the-image.md) | Forks of an empty past took the image from the night's forks |
 | [empty-list-of-writers-lifts-protection](empty-list-of-writers-lifts-protection.md) | `branch protect --writers ,` lifted the protection |
 | [entity-log-misplaces-a-rebase](entity-log-misplaces-a-rebase.md) | An entity's log listed a rebase for the wrong entities |
 | [erased-branchs-id-drawn-again](erased-branchs-id-drawn-again.md) | Backups and partners took a new branch for an erased one with its id |

@@ -83,3 +83,4 @@
 | [undone-deletion-of-garbage](undone-deletion-of-garbage.md) | A merge did not pass on that the deletion of garbage was undone |
 | [undone-deletion-on-two-routes](undone-deletion-on-two-routes.md) | An undone deletion still lost a collected link on other routes |
 | [undone-edits-over-remains](undone-edits-over-remains.md) | What was undone under a collected id swayed later merges |
+| [wide-source-is-read-shard-by-shard](wide-source-is-read-shard-by-shard.md) | A merge read a wide branch's changes one shard after another |

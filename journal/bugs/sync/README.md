@@ -2,6 +2,7 @@
 
 | Entry | Bug |
 | --- | --- |
+| [a-third-of-the-partner-leads](a-third-of-the-partner-leads.md) | A third of a partner's nodes did all of a sync's work |
 | [apply-of-an-incomplete-set](apply-of-an-incomplete-set.md) | No exit code told a script that a set of files was incomplete |
 | [any-writer-deletes-a-mirror](any-writer-deletes-a-mirror.md) | Any writer could delete a mirror |
 | [backup-hides-a-dead-sync](backup-hides-a-dead-sync.md) | A backup reset the metric that shows a dead sync |
