@@ -44,6 +44,11 @@ A run with the JVM's logs had four seconds with a p99 of about 1 s. They began i
 I first left it to the pacer, and 3,000 forks that were erased beside the same load gave p99s of 65, 37 and 103 ms over 50 s, against 29, 20 and 44 before. An erasure returns at once, and costs later reads on other nodes, so the coordinator's pacer probably saw nothing.
 It now also pauses beside clients, for at most 200 branches a second. One such run gave 49, 28 and 91 ms, against 28, 18 and 42, and a longest gap of 285 ms. So erasing misses 50 ms too, and I have not traced why.
 
+## It was not what slowed the sweep on 1,000 nodes
+
+That was [commits that never met all their leaders](../bugs/collection/wide-commit-never-meets-all-leaders.md). The pacer does stay at its floor there, since a call to hundreds of shards always counts as slow, which by its prices costs each deletion about 20 s, side by side.
+I left that: the tail of that night [was worst while background work ran](../measurements/tail-at-full-size.md).
+
 ## What is not under it
 
 - The scrubber keeps its five-hundredth of the time, which is far below the floor.

@@ -9,7 +9,7 @@ So there are two time scales. A spell of seconds needs a leader that acts by its
 
 ## A leader that judges itself
 
-Every 100 ms, a lane that leads work looks at three figures. After five more bad looks than good ones it has its followers measured, and hands over to those that do much better and have room.
+Every 100 ms, a lane that leads work looks at three figures. After five more bad looks than good ones, or [twelve if it is stalled but not full](../measurements/tail-at-full-size.md#on-one-machine), it has its followers measured, and hands over to those that do much better and have room.
 
 | Signal | Verdict |
 | --- | --- |
@@ -94,3 +94,8 @@ That run had 110 packets a commit. Probably the simulated client is to blame, wh
 
 That was before images were built ahead and background work was paced. With those and the short takeover, nodes served after 8 to 10 s and shards had leaders after 15 s. The full rate committed after 26 s, and a second's p99s were 26, 15 and 40 after 36 s.
 Some shards of forks still went back to their preferred leaders in second 20, since their stand-ins had yet to commit enough to be adopted. Ten seconds need a JVM that starts warm.
+
+## A stand-in on a crowded machine
+
+An election goes by the logs, so the forks of a frozen machine could land beside two other busy lanes, and stay. `ContainmentTest.aMachineWithPackedLeadersFreezes` was marked for that, and failed on about one seed in twenty.
+In one such seed the stand-in's machine led 254 commits a second and the other follower's 167, before 222 came. The controller now passes the forks on if the other machine leads less by a quarter of their load. With half, it left that seed as it was.

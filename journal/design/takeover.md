@@ -100,9 +100,25 @@ So while followers are cold, a takeover costs more than the short stall that it 
 
 Release 0.5.0's code had 118/95/123 in `stalls` on that host, calls of 2.0 s in `freeze`, and 16,209 refusals in `power-cut`. The parts were not measured one by one, except in the simulation as told above.
 
+## Cold followers ask for work
+
+Six variants ran on a quiet machine, three seeds each, after 40 s of warm-up. The figures are the ranges of the p99s over 33 s of `stalls`, and the slowest edit of a `freeze` that followed.
+
+| Variant | Edit | Read | Strong | `freeze` |
+| --- | --- | --- | --- | --- |
+| One transaction in 256 | 159 to 340 | 77 to 155 | 239 to 379 | 108 to 733 |
+| Followers wait 300 ms | 138 to 156 | 31 to 77 | 122 to 165 | 733 to 844 |
+| So do the clients | 90 to 130 | 60 to 89 | 109 to 146 | 844 to 1,073 |
+| One in 32 | 61 to 111 | 32 to 44 | 79 to 178 | 97 to 223 |
+| One in 8 | 57 to 77 | 26 to 38 | 79 to 109 | 116 to 208 |
+| One in 16, with half the patience | 51 to 96 | 27 to 42 | 72 to 135 | 99 to 164 |
+
+Waiting only brings back the old figures. Traffic removes the cause, and its price in the tail need not be paid for long. So a node that has not rehearsed tells its clients that it is cold, while the cluster is busy and until the lane has had 10,000 transactions.
+The Java client then sends it one in 16. One run of that had 61, 33 and 87 ms. Less patience gained nothing clear. A rehearsal under load would cost a follower 55 core-seconds or more, and would leave its caches empty.
+
 ## What stands in the way
 
-- **Cold code**, as the first table shows. A follower of a busy stream could rehearse by itself, at about 12 core-seconds. Or a cold one could stand last, as an unsteady one does; clients would then have to stay as long.
+- **Cold code** where all clients are in Python, and in a busy leader's first half minute.
 - **The p99 under stalls.** A takeover takes 40 ms to notice, and 50 to elect, resolve and commit again. So about 100 edits are over 50 ms each time, which with two busy leaders is 0.7% already. Less patience would take pauses of the collector for stalls.
 - **The leadership goes back** to the preferred node after 3 s, unless the placement controller adopts the successor.
 - The catalog still waits 0.9 s. A gateway that freezes between its prepares and its decision, and leads none of their shards, holds their locks for a second unless its client resolves the commit.

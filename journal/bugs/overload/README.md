@@ -62,3 +62,4 @@
 | [slow-culprit-escapes-its-verdict](slow-culprit-escapes-its-verdict.md) | A request that was slow to drop its memory escaped its verdict |
 | [controller-on-the-late-machine](controller-on-the-late-machine.md) | A late machine kept its leaders if the placement controller was on it |
 | [image-stays-broken-after-a-partition](image-stays-broken-after-a-partition.md) | An image stayed broken for a minute after a partition, and seven keepers scanned `main` |
+| [passing-forks-drive-out-the-image](passing-forks-drive-out-the-image.md) | Passing forks drove the image off every node |

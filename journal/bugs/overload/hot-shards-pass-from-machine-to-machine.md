@@ -42,4 +42,8 @@ With the rule for congestion as well, the test's own settled p99 was 49, 69 and 
 
 The seeds differ more than the rows do, so these figures choose little. **Wrong guess: a lane's busy share measures its room.** In this simulation a lane is 75% busy with 550 requests a second and 100% with 1,430, since its batches grow.
 
+Each machine's packets, second by second, show what goes wrong in the seeds that fail. Relief gives a part to a machine whose lanes have room and whose card has none. That card is then full for 6 to 8 s while no lane on it is, so nothing relieves it.
+In the end the machine is marked late, and all that it leads moves at once, which fills the other cards. The controller has no measure of a card's limit.
+About half of all seeds fail, so the test now plays up to 12 and stops at the first that does.
+
 A fix probably needs one step in place of four: to divide a fork into as many parts as its offered load needs, and to place them all at once by their machines' packets. The offered load is not known today, since a full lane reports only what it serves.

@@ -67,6 +67,9 @@ final class Balancer {
     }
     Seat preferred = plan.seat(group.row.getMembers(0));
     Seat standIn = plan.seat(leader);
+    if (!preferred.available && group.isPacked() && passOn(group, standIn)) {
+      return;
+    }
     boolean stays =
         preferred.ready
             ? group.isPacked()
@@ -79,6 +82,14 @@ final class Balancer {
     if (stays && standIn.working) {
       plan.prefer(group, leader);
     }
+  }
+
+  /** An election goes by the logs, and may have put the forks on a machine that leads many others. */
+  private boolean passOn(Census.Group group, Seat standIn) {
+    double clearlyLess = standIn.machine.forkCommits() - group.commitsPerSecond() / 4;
+    return new Remedies(plan, standIn, group)
+        .handOver(
+            to -> to.machine.forkCommits() < clearlyLess && !NoisyHosts.isMuchQuieter(standIn, to));
   }
 
   private void bringHome(Census.Group group) {
