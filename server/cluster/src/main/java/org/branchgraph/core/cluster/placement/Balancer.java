@@ -84,7 +84,9 @@ final class Balancer {
     }
   }
 
-  /** An election goes by the logs, and may have put the forks on a machine that leads many others. */
+  /**
+   * An election goes by the logs, and may have put the forks on a machine that leads many others.
+   */
   private boolean passOn(Census.Group group, Seat standIn) {
     double clearlyLess = standIn.machine.forkCommits() - group.commitsPerSecond() / 4;
     return new Remedies(plan, standIn, group)
