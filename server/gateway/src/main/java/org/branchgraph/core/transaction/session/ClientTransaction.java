@@ -125,6 +125,10 @@ final class ClientTransaction implements Task {
     return lateCommits > 0;
   }
 
+  long queuedAt() {
+    return transaction == null ? 0 : transaction.queuedAt();
+  }
+
   boolean isOver() {
     return over;
   }

@@ -369,6 +369,11 @@ public final class StrongSnapshot implements Snapshot {
     leases.noteEnd(commit);
   }
 
+  /** The position of the last entity that it queued for, or 0. */
+  public long queuedAt() {
+    return leases.queuedAt();
+  }
+
   public void releaseLeases() {
     leases.noteEnd(CommitRequest.getDefaultInstance());
     leases.release();
