@@ -18,7 +18,12 @@ import org.slf4j.LoggerFactory;
 /** Looks after a running node's files: scrubs them, measures them, and clears up after a repair. */
 final class DiskCare {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCare.class);
-  private static final Duration BETWEEN_SCRUBS = Duration.ofSeconds(15);
+  private static final long SCRUB_PAUSE_SECONDS_MIN = 15;
+  private static final long SCRUB_PAUSE_SECONDS_MAX = 3600;
+
+  /** Disks do not rot by the minute, and a quiet node spent a twentieth of its time looking. */
+  private static final long BYTES_PER_PAUSE_SECOND = 2 << 20;
+
   private static final Duration BETWEEN_MEASUREMENTS = Duration.ofSeconds(2);
 
   private final DataFolder folder;
@@ -63,8 +68,14 @@ final class DiskCare {
 
   private void keepScrubbing() {
     Scrubber scrubber = new Scrubber(store, rest -> sleepUninterruptibly(rest));
+    long pauseSeconds = SCRUB_PAUSE_SECONDS_MIN;
     while (true) {
-      sleepUninterruptibly(BETWEEN_SCRUBS);
+      sleepUninterruptibly(Duration.ofSeconds(pauseSeconds));
+      pauseSeconds =
+          Math.clamp(
+              store.diskBytes() / BYTES_PER_PAUSE_SECOND,
+              SCRUB_PAUSE_SECONDS_MIN,
+              SCRUB_PAUSE_SECONDS_MAX);
       String damage = scrubber.findDamage();
       if (damage.isEmpty()) {
         scrubs++;
