@@ -7,6 +7,7 @@ import org.branchgraph.raft.consensus.HeartbeatReply;
 import org.branchgraph.raft.consensus.LeaderHeartbeat;
 import org.branchgraph.raft.consensus.Message;
 import org.branchgraph.raft.consensus.RaftLeader;
+import org.branchgraph.raft.format.Envelope;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,11 +18,15 @@ import org.jspecify.annotations.Nullable;
  * and its promise is fresh.
  */
 final class HeartbeatPromises {
+  /** Where two lanes beat at about the same moment, a request often just misses its answer. */
+  private static final int ANSWERS_PER_REQUEST = 2;
+
   private final GroupMember member;
   private final Closings closings;
   private final Ceiling own;
   private @Nullable Member asker;
   private long term;
+  private int answersLeft;
 
   /** A second request has come before this lane's heartbeat, which may be behind a backlog. */
   private boolean overdue;
@@ -45,7 +50,8 @@ final class HeartbeatPromises {
   void hear(Member sender, Message message) {
     LeaderHeartbeat heartbeat = message.getHeartbeat();
     if (heartbeat.hasClosed() && message.getTerm() >= member.raft().log().term()) {
-      overdue = asker != null;
+      overdue = answersLeft == ANSWERS_PER_REQUEST;
+      answersLeft = ANSWERS_PER_REQUEST;
       asker = sender;
       term = message.getTerm();
       closings.note(heartbeat.getCommit(), heartbeat.getClosed());
@@ -60,10 +66,14 @@ final class HeartbeatPromises {
   /** A member that has voted since promises nothing, since its vote did not carry that. */
   void answer() {
     Member leader = asker;
-    asker = null;
-    if (leader != null && member.raft().log().term() == term) {
+    if (leader == null) {
+      return;
+    }
+    asker = --answersLeft > 0 ? leader : null;
+    if (member.raft().log().term() == term) {
       HeartbeatReply.Builder reply = HeartbeatReply.newBuilder().setPromised(promise(leader));
-      member.send(leader, Message.newBuilder().setTerm(term).setHeartbeatReply(reply).build());
+      Message.Builder message = Message.newBuilder().setTerm(term).setHeartbeatReply(reply);
+      member.post(leader, Envelope.newBuilder().setMessage(message), false);
     }
   }
 

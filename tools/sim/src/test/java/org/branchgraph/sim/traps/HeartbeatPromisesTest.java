@@ -7,9 +7,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.AdminCommand;
+import org.branchgraph.core.shard.GetRequest;
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.sim.Nemesis;
 import org.branchgraph.sim.Nemesis.Fault;
 import org.branchgraph.sim.Seeds;
@@ -67,6 +74,7 @@ class HeartbeatPromisesTest {
     afterAReadAhead(
         stage -> {
           stage.cluster.nodes().forEach(SimNode::crash);
+          stage.cluster.nodes().forEach(node -> node.host().setClockError(-1000));
           stage.node(1).start();
           stage.node(2).start();
         });
@@ -76,7 +84,9 @@ class HeartbeatPromisesTest {
   void anEntryAfterTheReadDoesNotTakeThePromiseBack() {
     afterAReadAhead(
         stage -> {
-          setLeft(stage, 1);
+          stage
+              .adminCommand(stage.leftShard, AdminCommand.newBuilder().setClose(1).build(), 1000)
+              .await();
           stage.deposeLeft();
         });
   }
@@ -92,6 +102,7 @@ class HeartbeatPromisesTest {
           WideMain wide = new WideMain(world, world.pick(List.of(3, 5)), 3);
           List<String> ids = WideMain.IDS.subList(0, 6);
           List<Sight> sights = new ArrayList<>();
+          world.sleep(2000);
           Nemesis nemesis = Nemesis.start(wide.cluster, faults, 3000);
           List<Promise<Done>> users = new ArrayList<>();
           for (SimNode node : wide.cluster.nodes()) {
@@ -134,19 +145,40 @@ class HeartbeatPromisesTest {
         stage -> {
           long promised;
           long before;
+          int tries = 0;
+          awaitPromises(stage);
           do {
-            awaitPromises(stage);
-            stage.world.sleep(stage.world.random().nextLong(250));
-            long ahead = stage.cluster.status().getNow() + 100 * Stamps.MILLISECOND;
+            // The promises reach furthest just after the later follower's heartbeat.
+            assertThat(++tries).isLessThan(200);
+            stage.world.sleep(250 + stage.world.random().nextLong(250));
             before = entries(stage);
-            SimTransaction read = stage.via(0).weakAfter(ahead);
-            read.get(stage.left);
-            promised = read.snapshot();
+            promised = readAhead(stage);
           } while (entries(stage) != before);
 
           fault.accept(stage);
           assertThat(setLeft(stage, 2)).isGreaterThan(promised);
         });
+  }
+
+  /** Past the gateway, which would wait until the stamp has come. */
+  private static long readAhead(Stage stage) {
+    Router router = stage.node(0).gateway().router();
+    long ahead = stage.node(0).gateway().clock().now() + 70 * Stamps.MILLISECOND;
+    GetRequest request =
+        GetRequest.newBuilder()
+            .setLayer(stage.main.id())
+            .setStamp(ahead)
+            .addSpans(Spans.of(Keys.header(stage.left)).toMessage())
+            .build();
+    Lane lane = router.lane();
+    stage
+        .world
+        .lane()
+        .on(
+            lane,
+            () -> router.leaderCall(stage.leftShard, ShardCalls.GET, request, lane.deadline(1000)))
+        .await();
+    return ahead;
   }
 
   private static void awaitPromises(Stage stage) {
