@@ -34,6 +34,10 @@ import org.junit.jupiter.api.Test;
 /** Each merge under rules has a twin without, whose result a model judges. */
 class RulesTest {
   private static final List<String> IDS = IntStream.range(0, 8).mapToObj(i -> "e" + i).toList();
+
+  /** Its outcome is too large to be held, so no index serves it. */
+  private static final int LARGE_ROUND = 100;
+
   private static final List<Rule> RULES =
       List.of(
           Rule.newBuilder()
@@ -183,7 +187,7 @@ class RulesTest {
                       .call("ruth", BranchRulesGrpc.getListRulesMethod(), heirs.named("trunk"))
                       .getRulesList())
               .isEqualTo(RULES);
-          playRound(heirs, 100);
+          playRound(heirs, LARGE_ROUND);
         });
     assertThat(List.of(refused.get(), passed.get())).doesNotContain(0);
   }
@@ -194,6 +198,16 @@ class RulesTest {
     World world = site.world;
     String work = "work" + round;
     team.fork("pete", "trunk", work, Map.of());
+    if (round == LARGE_ROUND) {
+      for (String id : List.of("series1", "series2", "series3")) {
+        team.branch("pete", work)
+            .write(
+                tx -> {
+                  tx.create(id, "Series", Map.of("values", "x".repeat(3 << 19)));
+                  tx.keep(id);
+                });
+      }
+    }
     long stamp = edit(team, work, 4);
     switch (world.random().nextInt(5)) {
       case 0, 1 -> edit(team, "trunk", 3);

@@ -1,5 +1,10 @@
 package org.branchgraph.core.merge.rules;
 
+import org.branchgraph.core.graph.Span;
+import java.util.ArrayList;
+import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Page;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import com.google.common.base.Ascii;
@@ -31,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public record RuleChecker(Transactions transactions, QueryEngine.Factory engines, HeapBudget heap) {
   private static final int LISTED_PER_RULE = 100;
   private static final int EXAMPLE_LENGTH_MAX = 400;
+
+  /** An index is asked for no more at once. */
+  private static final int VALUES_MAX = 20_000;
 
   /** Takes a violation. */
   interface Findings {
@@ -109,16 +117,11 @@ public record RuleChecker(Transactions transactions, QueryEngine.Factory engines
     String text =
         ("MATCH (n:%s) WHERE %s %s WITH %2$s AS value, collect(n) AS same WHERE size(same) > 1"
             + " UNWIND same AS n RETURN n, %2$s");
-    List<Version> written = after == null ? null : after.outcome().all();
-    if (after == null || written == null) {
+    List<Datum> ids = after == null ? null : givenValues(after.outcome(), unique.getProp());
+    if (after == null || ids == null) {
       // NaN equals nothing.
       return Query.newBuilder().setText(text.formatted(type, prop, "= " + prop)).build();
     }
-    List<Datum> ids =
-        written.stream()
-            .filter(record -> record.hasValue() && mayGiveValue(record.getKey(), unique.getProp()))
-            .map(record -> Datum.newBuilder().setText(Keys.entity(record.getKey())).build())
-            .toList();
     if (ids.isEmpty()) {
       return null;
     }
@@ -138,8 +141,21 @@ public record RuleChecker(Transactions transactions, QueryEngine.Factory engines
     return query.getParameters(0).getList() == 0 ? null : query.build();
   }
 
-  private static boolean mayGiveValue(ByteString key, String prop) {
-    return Keys.part(key) == Part.HEADER || key.equals(Keys.prop(Keys.entity(key), prop));
+  /** The ids of the entities that may get another value or type. Null if they are too many. */
+  private static @Nullable List<Datum> givenValues(Overlay outcome, String prop) {
+    List<Datum> ids = new ArrayList<>();
+    for (Span span = Spans.all(); span != null && ids.size() <= VALUES_MAX; ) {
+      Page page = outcome.read(List.of(span)).getFirst();
+      for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
+        if (record.isLive()
+            && (record.part() == Part.HEADER
+                || (record.part() == Part.PROP && Keys.rest(record.key()).getFirst().equals(prop)))) {
+          ids.add(Datum.newBuilder().setText(Keys.entity(record.key())).build());
+        }
+      }
+      span = Spans.after(span, page);
+    }
+    return ids.size() <= VALUES_MAX ? ids : null;
   }
 
   private static String quoted(String name) {
