@@ -66,9 +66,12 @@ final class BroughtAuthors {
     names.remove("");
     Set<GlobalBranch> open = new HashSet<>(gaps);
     boolean partial = false;
+    // A pick leaves no marker, so the search has not asked about its source.
+    List<GlobalBranch> sources = notes.stream().map(note -> GlobalBranch.of(note.getSource())).distinct().toList();
+    Map<GlobalBranch, Long> ofSources = notes.isEmpty() ? held : ancestry.held(other, sources);
     for (MergeNote note : notes) {
       GlobalBranch from = GlobalBranch.of(note.getSource());
-      if (note.getSource().getStamp() > held.getOrDefault(from, 0L)
+      if (note.getSource().getStamp() > ofSources.getOrDefault(from, 0L)
           && (note.getPartial() || gaps.contains(from))) {
         names.addAll(note.getCommit().getMergedAuthorsList());
         partial |= note.getCommit().getMergedAuthorsPartial();

@@ -1,5 +1,6 @@
 package org.branchgraph.sim.sync;
 
+import org.branchgraph.api.MergeRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.sync.Colleagues.ADMIN;
 
@@ -209,8 +210,8 @@ class ReviewTest {
             .toList();
   }
 
-  private static void set(Colleagues team, String user, String branch, String prop, int value) {
-    team.branch(user, branch).write(tx -> tx.set("root", Map.of(prop, value)));
+  private static long set(Colleagues team, String user, String branch, String prop, int value) {
+    return team.branch(user, branch).write(tx -> tx.set("root", Map.of(prop, value)));
   }
 
   @Test
@@ -235,6 +236,24 @@ class ReviewTest {
           CommitInfo merge = new Commits(site).get("main", rest.getStamp());
           assertThat(merge.getMergedAuthorsList()).contains("pete").isSubsetOf("pete", "ruth");
           assertThat(merge.getMergedAuthorsPartial()).isTrue();
+        });
+  }
+
+  @Test
+  void aPickOfWhatTheTargetHasMergedBringsNoAuthor() {
+    Seeds.run(
+        1,
+        world -> {
+          Site site = new Site(world, SimSpec.of(1));
+          Colleagues team = new Colleagues(site);
+          site.branch("main").forkMany(List.of("wet", "dry"), 0);
+          long stamp = set(team, "ruth", "dry", "area", 1);
+          new Commits(site).pick("dry", stamp, "wet", MergeRequest.Side.NEITHER);
+          set(team, "pete", "wet", "depth", 2);
+          team.merge("olga", team.request("dry", "main"));
+          long merged = team.merge("olga", team.request("wet", "main")).getStamp();
+          assertThat(new Commits(site).get("main", merged).getMergedAuthorsList())
+              .containsExactly("pete");
         });
   }
 
