@@ -159,6 +159,9 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [global-snapshots](design/global-snapshots.md) | Merge bases across clusters and restores |
 | [commit-log](design/commit-log.md) | The log of commits is read from the shards' journals |
 | [undo-and-rebase](design/undo-and-rebase.md) | Undo, pick and rebase are kinds of merge |
+| [labels](design/labels.md) | Labels are catalog rows that wake nobody |
+| [review](design/review.md) | Merging what was reviewed, and naming its authors |
+| [rules](design/rules.md) | Rules are judged on a merge's result, in turns |
 | [timelines](design/timelines.md) | Telling a cluster's histories apart |
 | [sync](design/sync.md) | Chunks as key ranges, and hashes as sums |
 | [carrying](design/carrying.md) | Bulk jobs: the nodes carry the chunks |
