@@ -67,7 +67,8 @@ final class BroughtAuthors {
     Set<GlobalBranch> open = new HashSet<>(gaps);
     boolean partial = false;
     // A pick leaves no marker, so the search has not asked about its source.
-    List<GlobalBranch> sources = notes.stream().map(note -> GlobalBranch.of(note.getSource())).distinct().toList();
+    List<GlobalBranch> sources =
+        notes.stream().map(note -> GlobalBranch.of(note.getSource())).distinct().toList();
     Map<GlobalBranch, Long> ofSources = notes.isEmpty() ? held : ancestry.held(other, sources);
     for (MergeNote note : notes) {
       GlobalBranch from = GlobalBranch.of(note.getSource());

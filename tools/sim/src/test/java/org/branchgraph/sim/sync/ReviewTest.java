@@ -1,6 +1,5 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.api.MergeRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.sync.Colleagues.ADMIN;
 
@@ -17,6 +16,7 @@ import java.util.stream.Stream;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.CommitInfo;
 import org.branchgraph.api.CommitRange;
+import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Selection;
 import org.branchgraph.api.Snapshot;

@@ -1,17 +1,12 @@
 package org.branchgraph.core.merge.rules;
 
-import org.branchgraph.core.graph.Span;
-import java.util.ArrayList;
-import org.branchgraph.core.graph.PageCursor;
-import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.graph.Page;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.hash.HashCode;
-import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.branchgraph.api.Begin;
@@ -20,8 +15,11 @@ import org.branchgraph.api.Query;
 import org.branchgraph.api.Rule;
 import org.branchgraph.api.Violations;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Part;
-import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
@@ -149,7 +147,8 @@ public record RuleChecker(Transactions transactions, QueryEngine.Factory engines
       for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
         if (record.isLive()
             && (record.part() == Part.HEADER
-                || (record.part() == Part.PROP && Keys.rest(record.key()).getFirst().equals(prop)))) {
+                || (record.part() == Part.PROP
+                    && Keys.rest(record.key()).getFirst().equals(prop)))) {
           ids.add(Datum.newBuilder().setText(Keys.entity(record.key())).build());
         }
       }
