@@ -2,7 +2,7 @@
 
 This design was first left out for its cost. It is in the product with [three changes](#what-was-added).
 
-This changes the beat and the ticks of [pace.md](pace.md), and removes the holding of reads in [reply-bursts.md](reply-bursts.md).
+This changes the beat and the ticks of [pace.md](pace.md), and removes the holding of reads in [reply-bursts.md](reply-bursts.md). What a wake-up for the log does has [changed since](once-a-beat.md).
 
 ## The problem
 

@@ -63,7 +63,7 @@ A quiet shard's successor has those 200 ms to wait. An election after 70 ms woul
 
 ## Warm successors
 
-The Java client sends one weak transaction in 256 to each of two followers, on the leader's lane. That opens the connections and loads the classes. I expected it to do for the compilers too, and it does not.
+The Java client sends one weak transaction in 256 ([now 1,024](once-a-beat.md)) to each of two followers, on the leader's lane. That opens the connections and loads the classes. I expected it to do for the compilers too, and it does not.
 A follower's first spell as leader costs it twice the processor time, spread evenly over the commit and read paths, with 1.6 s of compiling in 2 s. Where the leader's lane was half full, the successor's is full, and calls take 0.5 to 1.5 s. Its later takeovers are quick.
 
 A share of one in 32 worked in the prototype. It would put 6% of all calls on the followers' machines, whose stalls would then set the p99, so I left it. The Python client sends none: each connection takes two threads.
