@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Forks that were made one by one may each see another version of a busy entity. Those after the
  * first are keyed by the stamp from which they hold as well, and a directory lists these stamps.
  *
- * <p>Pages with content lie in a second such cache, which has an eighth of the memory. Among the
- * others, each would push out dozens that save nearly as much.
- *
  * <pre>
  * entry = from(8) until(8) serial(8) layer(4) length of the entry(4) bounds page
  * </pre>
@@ -40,14 +37,6 @@ public final class InheritedCache {
   private static final int FILTER_BYTES_MIN = 4 << 20;
 
   private static final int FILTERS_SHARE = 24;
-  private static final int CONTENT_SHARE = 8;
-
-  /** A smaller cache has none for content. */
-  private static final int CONTENT_FROM_BYTES = 1 << 20;
-
-  /** A longer page costs more to send than to ask for, and so gains little. */
-  private static final int CONTENT_ENTRY_BYTES_MAX = 64 << 10;
-
   private static final int VERSIONS_MAX = 256;
   private static final int USUAL_ENTRY_BYTES = 192;
   private static final int CHUNK_BYTES = 2 << 10;
@@ -72,12 +61,8 @@ public final class InheritedCache {
 
   final LayerFilters filters;
   final ReadAhead readAhead;
-  final boolean holdsContent;
-
-  /** For reads that ask for content, if there is room. */
-  final @Nullable InheritedCache ofContent;
-
   private final long bytesMax;
+
   private final int entryBytesMax;
   private final AtomicLong serials = new AtomicLong();
   private volatile long forgottenSerial;
@@ -88,29 +73,18 @@ public final class InheritedCache {
   private final Supplier<Doorkeeper> doorkeeper;
 
   public InheritedCache(long bytes) {
-    this(bytes, false);
-  }
-
-  private InheritedCache(long bytes, boolean holdsContent) {
-    this.holdsContent = holdsContent;
-    ofContent =
-        holdsContent || bytes < CONTENT_FROM_BYTES
-            ? null
-            : new InheritedCache(bytes / CONTENT_SHARE, true);
     filters = new LayerFilters(Math.max(FILTER_BYTES_MIN, bytes / FILTERS_SHARE));
     readAhead = new ReadAhead(this, bytes);
-    int longest = holdsContent ? CONTENT_ENTRY_BYTES_MAX : ENTRY_BYTES_MAX;
-    entryBytesMax = (int) Math.min(longest, bytes / LARGEST_ENTRIES_MIN);
+    entryBytesMax = (int) Math.min(ENTRY_BYTES_MAX, bytes / LARGEST_ENTRIES_MIN);
     bytesMax = bytes;
     chunks = chunksOf(bytes);
     int entries = HashCommon.nextPowerOfTwo(Math.clamp(bytes / USUAL_ENTRY_BYTES, 8, 1 << 28));
     doorkeeper = Suppliers.memoize(() -> new Doorkeeper(entries / 4));
   }
 
-  private Supplier<ByteCache> chunksOf(long bytes) {
-    long own = ofContent == null ? bytes : bytes - bytes / CONTENT_SHARE;
+  private static Supplier<ByteCache> chunksOf(long bytes) {
     return Suppliers.memoize(
-        () -> new ByteCache(Arena.ofAuto(), own, CHUNK_BYTES, USUAL_ENTRY_BYTES));
+        () -> new ByteCache(Arena.ofAuto(), bytes, CHUNK_BYTES, USUAL_ENTRY_BYTES));
   }
 
   /** What it may take together with the parts of images that its node holds. */
@@ -120,18 +94,13 @@ public final class InheritedCache {
 
   /** Empties it, and has it take so much from now on. */
   public void resize(long bytes) {
+
     chunks = chunksOf(bytes);
-    if (ofContent != null) {
-      ofContent.resize(bytes / CONTENT_SHARE);
-    }
   }
 
   /** A revival may have taken back commits that the pages show. */
   public void forgetPages() {
     forgottenSerial = serials.get();
-    if (ofContent != null) {
-      ofContent.forgetPages();
-    }
   }
 
   /** The span as seen from the layer, with all that lies below it. */

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InheritedRead {
   /** In a larger read, such as an import's checks, the rest of each entity is unlikely to help. */
-  static final int WIDENED_SPANS_MAX = 16;
+  private static final int WIDENED_SPANS_MAX = 16;
 
   /** Keeps a look at a header from reading all the links of an entity that has many. */
   private static final int WIDENED_LIMIT = 256;
@@ -145,7 +145,7 @@ public final class InheritedRead {
     if (points == null && imaged == null) {
       startScans();
     }
-    if (cachesWithoutContent()
+    if (cache != null
         && !missingInLast.isEmpty()
         && !layers.get(last).isUnborn()
         && spans[missingInLast.getFirst()].isWithinEntity()) {
@@ -153,14 +153,9 @@ public final class InheritedRead {
     }
   }
 
-  /** Points, widened spans and what is read ahead are all without content. */
-  private boolean cachesWithoutContent() {
-    return cache != null && !cache.holdsContent;
-  }
-
   /** The farthest layer's come first. Null if the read is one for scans. */
   private @Nullable List<Point> listPoints() {
-    if (!cachesWithoutContent() || spans.length > WIDENED_SPANS_MAX) {
+    if (cache == null || spans.length > WIDENED_SPANS_MAX) {
       return null;
     }
     List<Point> listed = new ArrayList<>(missing.size());
@@ -342,15 +337,12 @@ public final class InheritedRead {
       return true;
     }
     Page page = null;
-    if (depth == 0 && spans.length <= WIDENED_SPANS_MAX && cachesWithoutContent()) {
+    if (depth == 0 && spans.length <= WIDENED_SPANS_MAX) {
       spans[index] = Spans.widenedToOwned(span);
       page = isWidened(index) ? cache.getWithin(layer, spans[index], span) : null;
     }
     page = page == null ? cache.get(layer, span) : page;
-    if (page == null
-        && depth == layers.size() - 1
-        && span.isWithinEntity()
-        && cachesWithoutContent()) {
+    if (page == null && depth == layers.size() - 1 && span.isWithinEntity()) {
       Span bucket = cache.readAhead.bucketOf(layer, span);
       // Taken out at its widest, so that one entry serves all uses of the entity.
       Page whole = bucket == null ? null : cache.getWithin(layer, bucket, spans[index]);

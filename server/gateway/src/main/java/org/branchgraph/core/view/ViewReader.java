@@ -211,14 +211,11 @@ public final class ViewReader {
 
   private InheritedRead inherited(List<Layer> below, List<Span> spans, int limit, Replicas source) {
     Fiber.giveWayIfDue();
-    // The content of many entities at once is for a copy, which reads each only once.
-    boolean few = spans.size() <= InheritedRead.WIDENED_SPANS_MAX;
-    InheritedCache fitting = !source.content ? cache : few ? cache.ofContent : null;
     return source
         .deadline
         .account()
         .fetch(
-            () -> new InheritedRead(below, spans, limit, fitting, source),
+            () -> new InheritedRead(below, spans, limit, source.content ? null : cache, source),
             InheritedRead::cachedWeight,
             source.deadline);
   }

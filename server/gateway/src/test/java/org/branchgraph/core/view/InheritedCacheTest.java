@@ -1,6 +1,5 @@
 package org.branchgraph.core.view;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -47,22 +46,6 @@ class InheritedCacheTest {
     long kept =
         IntStream.range(0, 20_000).filter(i -> cache.get(layer, span("e" + i)) != null).count();
     assertThat(kept * 1000).isBetween(BYTES / 2L, (long) BYTES);
-  }
-
-  @Test
-  void pagesWithContentPushOutNoOthersAndGoWithThemAtARevival() {
-    InheritedCache ofContent = requireNonNull(cache.ofContent);
-    Layer layer = layer(1, 1);
-    cache.put(layer, span("plain"), page("plain", 10), 0, 1);
-    for (int i = 0; i < 1000; i++) {
-      ofContent.put(layer, span("e" + i), page("e" + i, 5000), 0, 1);
-    }
-    assertThat(cache.get(layer, span("plain"))).isNotNull();
-    assertThat(cache.get(layer, span("e999"))).isNull();
-    assertThat(ofContent.get(layer, span("e999"))).isNotNull();
-
-    cache.forgetPages();
-    assertThat(ofContent.get(layer, span("e999"))).isNull();
   }
 
   @Test

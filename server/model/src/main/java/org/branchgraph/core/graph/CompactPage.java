@@ -14,12 +14,8 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * page   = varint(records) varint(their bytes in a Page) varint(resume bytes) resume record*
  * record = varint(4 * shared key bytes + 2 if it has a stamp + 1 if live)
- *          varint(other key bytes) varint(value bytes) [varint(content bytes)] [stamp(8)]
- *          key value [content]
+ *          varint(other key bytes) varint(value bytes) [stamp(8)] key value
  * </pre>
- *
- * Content is marked and laid out as in a {@link PageCursor}. Only caches have any: earlier releases
- * could not read it from the wire.
  */
 public final class CompactPage {
   private static final int LIVE = 1;
@@ -39,7 +35,7 @@ public final class CompactPage {
     this.to = to;
   }
 
-  /** The page lies within the span. */
+  /** The page must have no content. */
   public static CompactPage of(Page page, Span span) {
     ByteString resume = page.getResume();
     byte[] out = new byte[page.bytes() + resume.size() + VARINTS_BYTES_MAX * (1 + page.getCount())];
@@ -52,22 +48,20 @@ public final class CompactPage {
     int lastEnd = last.length;
     long stamp = 0;
     for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
+      Invariants.check(record.recordEnd == record.valueEnd, "a compact page has no content");
       int key = record.keyStart();
       int differs = Arrays.mismatch(last, lastStart, lastEnd, record.array, key, record.keyEnd);
       int own = differs < 0 ? record.keyEnd : key + differs;
       int flags = (record.stamp() == stamp ? 0 : STAMPED) | (record.isLive() ? LIVE : 0);
       int sharing = (own - key) << FLAG_BITS | flags;
-      int content = record.recordEnd - record.valueEnd;
-      int ownAndMark = (record.keyEnd - own) | (content == 0 ? 0 : PageCursor.HAS_CONTENT);
-      at = putVarints(out, at, sharing, ownAndMark, record.valueEnd - record.keyEnd);
-      at = content == 0 ? at : LengthPrefix.write(out, at, content);
+      at = putVarints(out, at, sharing, record.keyEnd - own, record.valueEnd - record.keyEnd);
       if (record.stamp() != stamp) {
         stamp = record.stamp();
         Slice.LONG.set(out, at, stamp);
         at += Long.BYTES;
       }
-      System.arraycopy(record.array, own, out, at, record.recordEnd - own);
-      at += record.recordEnd - own;
+      System.arraycopy(record.array, own, out, at, record.valueEnd - own);
+      at += record.valueEnd - own;
 
       last = record.array;
       lastStart = key;
@@ -130,11 +124,8 @@ public final class CompactPage {
       long stamp = 0;
       for (int i = 0; i < records; i++) {
         int sharing = varint();
-        int ownAndMark = varint();
-        int mark = ownAndMark & PageCursor.HAS_CONTENT;
-        int own = ownAndMark - mark;
+        int own = varint();
         int value = varint();
-        int tail = mark == 0 ? value : value + varint();
         boolean stamped = (sharing & STAMPED) != 0;
         if (at + (stamped ? Long.BYTES : 0) + own > to) {
           return null;
@@ -152,7 +143,7 @@ public final class CompactPage {
         System.arraycopy(array, at, out, key + shared, own);
         last = out;
         lastStart = key;
-        at += own + tail;
+        at += own + value;
 
         skips = skips && isBelow(out, key, keyEnd, part.from);
         if (stops && !isBelow(out, key, keyEnd, part.to)) {
@@ -160,11 +151,11 @@ public final class CompactPage {
         } else if (at > to) {
           return null;
         } else if (!skips) {
-          out = withRoom(out, keyEnd + tail);
+          out = withRoom(out, keyEnd + value);
           int length = (sharing & LIVE) != 0 ? value : ~value;
-          PageWriter.putHeader(out, size, (shared + own) | mark, length, stamp);
-          System.arraycopy(array, at - tail, out, keyEnd, tail);
-          size = keyEnd + tail;
+          PageWriter.putHeader(out, size, shared + own, length, stamp);
+          System.arraycopy(array, at - value, out, keyEnd, value);
+          size = keyEnd + value;
           count++;
         }
       }

@@ -49,9 +49,6 @@ class CompactPageTest {
       ByteString key = Keys.of("dam", part, "n".repeat(1 << random.nextInt(9)));
       ByteString value = ByteString.copyFromUtf8("v".repeat((1 << random.nextInt(9)) - 1));
       Version.Builder record = Version.newBuilder().setKey(key).setStamp(random.nextInt(3));
-      if (random.nextInt(4) == 0) {
-        record.setContent(ByteString.copyFromUtf8("c".repeat(1 << random.nextInt(9))));
-      }
       records.put(
           key, (random.nextBoolean() ? record.setValue(value) : record.setRemains(value)).build());
     }

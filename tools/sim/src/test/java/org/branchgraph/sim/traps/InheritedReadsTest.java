@@ -2,7 +2,6 @@ package org.branchgraph.sim.traps;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -97,50 +96,6 @@ class InheritedReadsTest {
   }
 
   @Test
-  void contentThatIsReadAgainComesFromTheCache() {
-    play(
-        basin -> {
-          basin.main.write(tx -> tx.setContent(id(0), ByteString.copyFromUtf8("x".repeat(7500))));
-          SimBranch fork = basin.main.fork("fork");
-          Runnable read = () -> assertThat(contentOf(fork, id(0))).hasSize(7500);
-          read.run();
-          assertThat(basin.count(InheritedReadsTest::isRead, read))
-              .isEqualTo(basin.world.seed() % 2 == 0 ? 1 : 0);
-        });
-  }
-
-  @Test
-  void eachForkSeesItsOwnContentWhateverOthersHaveReadWithOrWithoutIt() {
-    play(
-        basin -> {
-          World world = basin.world;
-          List<SimBranch> branches = new ArrayList<>(List.of(basin.main));
-          List<Map<String, String>> contents = new ArrayList<>(List.of(new HashMap<>()));
-          for (int step = 0; step < 300; step++) {
-            int chosen = world.chance(0.2) ? 0 : world.random().nextInt(branches.size());
-            SimBranch branch = branches.get(chosen);
-            String id = id(world.random().nextInt(3));
-            String fresh = (step + " ").repeat(world.pick(List.of(0, 1, 2000, 30_000)));
-            switch (world.random().nextInt(12)) {
-              case 0 -> {
-                branches.add(branch.fork("fork" + step));
-                contents.add(new HashMap<>(contents.get(chosen)));
-              }
-              case 1, 2 -> {
-                branch.write(tx -> tx.setContent(id, ByteString.copyFromUtf8(fresh)));
-                contents.get(chosen).put(id, fresh);
-              }
-              case 3 -> branch.write(tx -> tx.set(id, Map.of("flow", fresh.length())));
-              case 4, 5 -> assertThat(read(branch.weak(), id).getEntity().getContent()).isEmpty();
-              default ->
-                  assertThat(contentOf(branch, id))
-                      .isEqualTo(contents.get(chosen).getOrDefault(id, ""));
-            }
-          }
-        });
-  }
-
-  @Test
   void aLateReadIsAskedAgainElsewhere() {
     play(
         basin -> {
@@ -190,13 +145,6 @@ class InheritedReadsTest {
     Found found = tx.get(Get.newBuilder().addIds(id).setLinks(true).build()).getFirst();
     tx.rollback();
     return found;
-  }
-
-  private static String contentOf(SimBranch branch, String id) {
-    SimTransaction tx = branch.strong();
-    Found found = tx.get(Get.newBuilder().addIds(id).setContent(true).build()).getFirst();
-    tx.rollback();
-    return found.getEntity().getContent().toStringUtf8();
   }
 
   /** Entities with two links each to a hub, on one shard, and a client of a node without it. */
