@@ -40,7 +40,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [fewer-events](design/fewer-events.md) | Fewer wake-ups, packets and syncs |
 | [reply-bursts](design/reply-bursts.md) | A packed leader's replies, and what else its lane pays for |
 | [short-waits](design/short-waits.md) | A beat of 4 ms, no held reads, and a lane that wakes for its log |
-| [once-a-beat](design/once-a-beat.md) | Where leaders, followers and holders spend their time; requests that wait for the tick; a cache of inherited content |
+| [once-a-beat](design/once-a-beat.md) | Where leaders, followers and holders spend their time; requests that wait for the tick |
 | [quiet-nodes](design/quiet-nodes.md) | What a node that only holds `main` costs: its events, and the price of each |
 | [commit-attempts](design/commit-attempts.md) | One loop for a commit's attempts, and which queues act |
 | [batching](design/batching.md) | Finding out by trial whether batching pays. *Replaced* |

@@ -39,11 +39,8 @@ So the levers are how often each path runs cold, and how often another node is w
 | **Pipelined requests start once in a beat** (`Beat`) | The lane still reads its clients when the log wakes it, since that code is warm then. But their requests wait for the tick | The leader's lane 10 to 13%, and all lanes and syncs 10 to 14%. Edits are 1 to 2 ms faster, and reads 2 to 3 slower |
 | **A tick logs its own commits** | A shard with nothing waiting had no timer set, so what a tick read waited a whole beat | 4 to 6%. A blocked caller's edit takes 4.3 ms, not 5.1, for 7 to 16% more packets |
 | **Holders tick every 2 ms for pipelined callers** | Those see no answer before their entry's acknowledgement anyway. A call says so in a new `Urgency` | A real holder came on a core 1,200 times a second, and should need about 700. Not timed: one machine has too few leaders |
-| **Inherited content is cached** | A read with content went to the shards every time. The night's strong transactions make 20,000 such reads a second, which accounts for the 18,600 that the image's counters leave unexplained. Most woke a node | The cache alone, at the night's size and skew, serves 36% from the second minute on. By estimate that is 2 to 3 cores |
 | **A warm follower gets one call in 1,024**, not 256 | Such a call cost it about 700 µs | By that estimate, 1.7 cores. Connections are opened as early as before |
 | [Holders are taken back after a partition](../bugs/overload/image-stays-broken-after-a-partition.md) | | 45,000 reads a second of the shards for a minute, and several scans of `main` |
-
-Content has an eighth of the cache to itself. A byte of it saves about a hundredth of what a byte of an entity of the same rank does, but CLOCK counts hits and not bytes, so in one cache it would have taken most of the room.
 
 ### Switches in warm processes
 
@@ -92,16 +89,18 @@ So a scenario that waits meets its 5 and 3 ms on one machine. The gain in cost l
 | The parallel collector, for its cheaper barriers | No gain, and pauses of 7 to 70 ms |
 | A read's reply waits for its session's commits | By a model of the skew, 18% fewer replies, for 2 ms on those reads. The trial showed none, probably since its holder answered within the tick |
 | Holders send popular entities ahead | The 39% of reads that missed are just the first reads of each entity: a leader that had seen 400,000 reads would miss 40% with any cache. A filled cache would miss 27%. That is about 3 cores, but only a full-size graph can show it |
+| A cache of inherited content | Built (848b28e0) and taken out. 18,600 reads a second went to the shards that the image's counters do not explain, and I took them for the strong transactions' 20,000 reads of "whole entities". But those ask for no content. The cache served 36% of such reads at the night's skew, from an eighth of the memory, and may suit another workload |
 | Commits first in a tick, and reads during the replication | By estimate edits gain 1.5 ms, and reads that miss lose 2 |
 | A follower syncs on its lane, or by asynchronous writes | 4% [earlier](fewer-events.md), and a slow disk would stop the lane. A fifth of the sync's time is the inode, which only a file system without a journal writes |
 
-**Wrong guess:** that the follower's applying was cold code, as everything else is. And I first took content for what crowded the cache, until I saw that none was ever in it.
+**Wrong guess:** that the follower's applying was cold code, as everything else is.
 
 ## What stands in the way
 
-Together these changes take perhaps 15 of the 103 cores, by estimate. That does not reach 55.
+Together these changes take perhaps 12 of the 103 cores, by estimate. That does not reach 55.
 
 - Of the 103, about 31 are what any node costs, on 460 nodes.
 - A beat costs its leader and followers about 2 ms, some of that for its replies' packets: from 125 beats a second to 62, the first trial's sum fell by 125 ms. Twice the forks on a lane would halve most of that, for up to 15 cores, but lanes with over 3,500 commits a second had twice the latency.
 - A miss costs about 150 µs on both sides, and there is one for every two commits, each in a packet of its own, since the image has 45 parts.
+- Some 14,000 reads of the shards a second, beyond `main`'s own, are still unexplained. Each wakes a quiet node.
 - A commit and its read run about 55 µs of logic in a warm lane, in which no method has 3%.
