@@ -92,3 +92,7 @@ Five nodes on four cores then took **71 s where they had taken 94**. A night of 
 Without the last two changes it took 92 s.
 
 **The floor of 25 s is out of this design's reach.** A method is optimized only after thousands of calls, which run slowly until then, and the profile of the lanes is flat. Only profiles that are recorded ahead of time would spare those calls.
+
+Across machines it was slower: in a tenth, before those two changes, 89 of 100 nodes met the limit, having run 6,000 to 52,000 transactions. So the time is now dealt out.
+Nodes that hold forks or images get 60 s, and the others, over half, stop after 30 and leave them the machine. By arithmetic the former then get as much processor time as in 90 s before.
+The price is that nodes which only hold `main` compile more in the night. Between the two full runs, cold against prepared, those took 0.079 and 0.068 of a core. This division has not been timed.

@@ -1,5 +1,7 @@
 package org.branchgraph.core.cluster;
 
+import com.google.protobuf.BoolValue;
+import java.util.Set;
 import com.google.common.base.Enums;
 import com.google.protobuf.Empty;
 import com.google.protobuf.StringValue;
@@ -21,9 +23,15 @@ import org.jspecify.annotations.Nullable;
  * work with the others, or when a quiet cluster prepares for a load. It lives on the control lane.
  */
 public final class Warming {
-  /** Answers with the name of a {@link Warmth}. */
-  private static final Method<Empty, StringValue> PREPARE =
-      new Method<>("cluster.warm-up", Empty.parser(), StringValue.parser());
+  /** Is told whether the node will carry the load, and answers with the name of a {@link Warmth}. */
+  private static final Method<BoolValue, StringValue> PREPARE =
+      new Method<>("cluster.warm-up", BoolValue.parser(), StringValue.parser());
+
+  /** Somebody waits for these. */
+  private static final long PREPARING_MILLIS_MAX = 60_000;
+
+  /** Enough to load the classes. Then the machine is left to the nodes that will have the work. */
+  private static final long BRIEF_MILLIS_MAX = 30_000;
 
   /** A busy cluster warms a node up within so many reports of its pace. */
   private static final int BUSY_REPORTS_TO_WARM = 60;
@@ -31,6 +39,7 @@ public final class Warming {
   /** How far a node has got. */
   public enum Warmth {
     WARMING,
+    /** As far as its work needs. */
     WARM,
     /** It could not begin, was cut short, or does not answer. */
     COLD
@@ -54,15 +63,21 @@ public final class Warming {
   private boolean hasWarmerPeers = true;
   private volatile boolean busy;
   private volatile boolean finished;
+  private volatile boolean isTimeUp;
+  private volatile boolean isBrief;
   private int busyReports;
 
   Warming(Rpc rpc) {
     lane = rpc.lane();
-    rpc.serve(PREPARE, (slot, request) -> StringValue.of(prepare().name()));
+    rpc.serve(PREPARE, (slot, request) -> StringValue.of(prepare(request.getValue()).name()));
   }
 
-  /** Has all cold nodes warm up, unless the cluster is busy. Returns how far each has got. */
-  public static List<Warmth> prepareAll(Rpc rpc, CatalogView view) {
+  /**
+   * Has all cold nodes warm up, unless the cluster is busy. Returns how far each has got.
+   *
+   * @param loaded the nodes that will carry the load. The others warm up only briefly.
+   */
+  public static List<Warmth> prepareAll(Rpc rpc, CatalogView view, Set<String> loaded) {
     if (!ClusterVersion.isInForce(ClusterVersion.SINCE_0_6_0, view)) {
       return List.of();
     }
@@ -72,7 +87,7 @@ public final class Warming {
             .map(
                 node ->
                     rpc.call(
-                        node, Exchange.CONTROL_SLOT, PREPARE, Empty.getDefaultInstance(), deadline))
+                        node, Exchange.CONTROL_SLOT, PREPARE, BoolValue.of(loaded.contains(node)), deadline))
             .toList();
     return answers.stream().map(Warming::warmthIn).toList();
   }
@@ -109,26 +124,34 @@ public final class Warming {
     hasWarmerPeers = false;
   }
 
-  private Warmth prepare() {
+  private Warmth prepare(boolean isLoaded) {
     Deadline patience = lane.deadline(CALMING_MILLIS);
     while (busy && state == State.COLD && !patience.passed()) {
       lane.sleep(POLL_MILLIS);
     }
-    if (!busy) {
+    if (!busy && state == State.COLD && warmUp != null) {
+      isBrief = !isLoaded;
       start(State.PREPARING);
+      var unused = lane.start(() -> endAfter(isLoaded ? PREPARING_MILLIS_MAX : BRIEF_MILLIS_MAX));
     }
     if (state == State.PREPARING) {
       return Warmth.WARMING;
     }
-    return finished || warmUp == null || busyReports >= BUSY_REPORTS_TO_WARM
+    boolean isEnough = finished || (isBrief && isTimeUp && !isLoaded);
+    return isEnough || warmUp == null || busyReports >= BUSY_REPORTS_TO_WARM
         ? Warmth.WARM
         : Warmth.COLD;
+  }
+
+  private void endAfter(long millis) {
+    lane.sleep(millis);
+    isTimeUp = state == State.PREPARING;
   }
 
   private void start(State next) {
     if (state == State.COLD && warmUp != null) {
       state = next;
-      var unused = warmUp.start(() -> state == next).whenComplete((done, error) -> end(error));
+      var unused = warmUp.start(() -> state == next && !isTimeUp).whenComplete((done, error) -> end(error));
     }
   }
 
@@ -149,7 +172,7 @@ public final class Warming {
   }
 
   boolean isColdInBusyCluster() {
-    return busy && state == State.COLD && warmUp != null;
+    return busy && (state == State.COLD || (isBrief && !finished)) && warmUp != null;
   }
 
   /** Whether the node had better leave the lead to others. Those that prepare all do so at once. */

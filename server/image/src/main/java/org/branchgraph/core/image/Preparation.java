@@ -3,6 +3,7 @@ package org.branchgraph.core.image;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import org.branchgraph.core.log.Member;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -109,6 +110,7 @@ public final class Preparation {
       }
     }
     PrepareState.Builder state = PrepareState.newBuilder();
+    Set<String> loaded = new HashSet<>();
     Parallel.forEach(
         deadline.lane(),
         subjects,
@@ -123,11 +125,13 @@ public final class Preparation {
             state.setUnderWay(true);
           } else {
             state.setParts(state.getParts() + heard.getHoldersCount());
+            loaded.addAll(heard.getHoldersList());
           }
         });
     // After the images, since it takes all the processor time that there is.
     if (!state.getUnderWay() && new ForkPoints(view).layersWithMany().contains(base.getId())) {
-      List<Warming.Warmth> nodes = Warming.prepareAll(calls.rpc(), view);
+      loaded.addAll(nodesWithForks(view));
+      List<Warming.Warmth> nodes = Warming.prepareAll(calls.rpc(), view, loaded);
       state.setUnderWay(nodes.contains(Warming.Warmth.WARMING));
       state.setColdNodes(Collections.frequency(nodes, Warming.Warmth.COLD));
       deadline.lane().sleep(state.getUnderWay() ? POLL_MILLIS : 0);
@@ -135,6 +139,15 @@ public final class Preparation {
     // Paces the caller's next call.
     deadline.lane().sleep(state.getUnderWay() ? REPLY_PAUSE_MILLIS : 0);
     return state.build();
+  }
+
+  private static List<String> nodesWithForks(CatalogView view) {
+    return view.branches()
+        .filter(branch -> branch.getParent() != 0 && branch.getDeletedAt() == 0)
+        .flatMap(fork -> view.shardsOf(fork.getId()).stream())
+        .flatMap(shard -> shard.getMembersList().stream())
+        .map(Member::getNode)
+        .toList();
   }
 
   private static List<ImageKind> kindsOf(PrepareRequest request) {

@@ -7,6 +7,12 @@ import static org.branchgraph.sim.image.EntityImageTest.requireAllAsStored;
 import static org.branchgraph.sim.image.EntityImageTest.servedShare;
 import static org.branchgraph.sim.world.SimNetwork.Tap.DROP;
 
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.core.catalog.CatalogView;
+import com.google.common.collect.Maps;
+import java.util.stream.Collectors;
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -113,6 +119,42 @@ class PreparedImageTest {
           prepared.await();
           prepare(river, "main");
           assertThat(warmUps).hasSize(1);
+        });
+  }
+
+  @Test
+  void nodesWithoutForksStopWarmingUpFirst() {
+    Seeds.run(
+        1,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(21));
+          Map<String, BooleanSupplier> wanted = new HashMap<>();
+          CompletableFuture<Done> warm = new CompletableFuture<>();
+          for (SimNode node : cluster.nodes()) {
+            node.warmUpWith(still -> wanted.put(node.address(), still) == null ? warm : null);
+            node.stop();
+            node.start();
+          }
+          cluster.awaitHealthy();
+          world.sleep(10_000);
+          List<String> names = IntStream.range(0, MANY).mapToObj(i -> "night" + i).toList();
+          CatalogView map = cluster.node(0).gateway().router().map();
+          Set<String> withForks =
+              cluster.client().branch("main").forkMany(names, 0).stream()
+                  .flatMap(fork -> map.shardsOf(fork.id()).getFirst().getMembersList().stream())
+                  .map(member -> member.getNode())
+                  .collect(Collectors.toSet());
+          var request = PrepareRequest.newBuilder().setName("main").build();
+          while (wanted.size() < cluster.nodes().size()) {
+            cluster.client().call(BranchesGrpc.getPrepareMethod(), request);
+          }
+
+          world.sleep(40_000);
+          assertThat(withForks).hasSizeLessThan(wanted.size());
+          assertThat(Maps.filterValues(wanted, BooleanSupplier::getAsBoolean).keySet())
+              .isEqualTo(withForks);
+          world.sleep(25_000);
+          assertThat(wanted.values()).noneMatch(BooleanSupplier::getAsBoolean);
         });
   }
 
