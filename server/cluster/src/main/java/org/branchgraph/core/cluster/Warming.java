@@ -1,11 +1,10 @@
 package org.branchgraph.core.cluster;
 
-import com.google.protobuf.BoolValue;
-import java.util.Set;
 import com.google.common.base.Enums;
-import com.google.protobuf.Empty;
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.StringValue;
 import java.util.List;
+import java.util.Set;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.cluster.status.Census;
@@ -23,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  * work with the others, or when a quiet cluster prepares for a load. It lives on the control lane.
  */
 public final class Warming {
-  /** Is told whether the node will carry the load, and answers with the name of a {@link Warmth}. */
+  /**
+   * Is told whether the node will carry the load, and answers with the name of a {@link Warmth}.
+   */
   private static final Method<BoolValue, StringValue> PREPARE =
       new Method<>("cluster.warm-up", BoolValue.parser(), StringValue.parser());
 
@@ -87,7 +88,11 @@ public final class Warming {
             .map(
                 node ->
                     rpc.call(
-                        node, Exchange.CONTROL_SLOT, PREPARE, BoolValue.of(loaded.contains(node)), deadline))
+                        node,
+                        Exchange.CONTROL_SLOT,
+                        PREPARE,
+                        BoolValue.of(loaded.contains(node)),
+                        deadline))
             .toList();
     return answers.stream().map(Warming::warmthIn).toList();
   }
@@ -151,7 +156,8 @@ public final class Warming {
   private void start(State next) {
     if (state == State.COLD && warmUp != null) {
       state = next;
-      var unused = warmUp.start(() -> state == next && !isTimeUp).whenComplete((done, error) -> end(error));
+      var unused =
+          warmUp.start(() -> state == next && !isTimeUp).whenComplete((done, error) -> end(error));
     }
   }
 
