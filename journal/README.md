@@ -99,6 +99,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | --- | --- |
 | [record-tables](design/record-tables.md) | Keeping the graph's records in tables of our own |
 | [content-packs](design/content-packs.md) | Content in files by shard, and snapshots that are written once |
+| [files-and-arrays](design/files-and-arrays.md) | Files of any size and Zarr stores as chunks, and their rule in merges |
 | [loading-by-files](design/loading-by-files.md) | Filling an empty branch without the log, at one stamp |
 | [index-cache](design/index-cache.md) | Keeping the tables' indexes where the kernel cannot take them |
 | [store](design/store.md) | RocksDB without its own log, and repacking content |

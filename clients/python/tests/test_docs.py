@@ -108,6 +108,10 @@ def test_the_page_on_tables(reader: Reader) -> None:
     reader.follow("docs/guide/tables.md")
 
 
+def test_the_page_on_files(reader: Reader) -> None:
+    reader.follow("docs/guide/files.md")
+
+
 def test_the_page_on_history(reader: Reader) -> None:
     reader.follow("docs/guide/history.md")
 

@@ -300,8 +300,7 @@ class Branch:
         """A read-only Zarr 3 store of one snapshot. `Transaction.store` gives one to write to."""
         from branchgraph._zarr import ZarrStore
 
-        keys = SnapshotKeys(self, text("an id", id), self._snapshot(at).stamp)
-        return ZarrStore(keys, read_only=True)
+        return ZarrStore(SnapshotKeys.at(self, text("an id", id), at), read_only=True)
 
     def _stored(self, ids: list[str], props: list[str]) -> list[Frame]:
         """Each row is at least as new as this call. They need not be of one moment."""

@@ -203,8 +203,8 @@ class Database:
         from branchgraph import _ensemble
         from branchgraph._zarr import ZarrStore
 
-        snapshots = _ensemble.snapshots(self._nodes, self._select(branches, where), at)
-        return ZarrStore(_ensemble.EnsembleKeys(snapshots, _values.text("an id", id)), True)
+        members = _ensemble.members(self._select(branches, where), _values.text("an id", id), at)
+        return ZarrStore(_ensemble.EnsembleKeys(members), read_only=True)
 
     def rows(
         self,

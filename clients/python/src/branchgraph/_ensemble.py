@@ -10,11 +10,9 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import TYPE_CHECKING, Any
 
-from branchgraph import _chunks
+from branchgraph import _chunks, _compare
 from branchgraph._errors import InvalidArgument
-from branchgraph._nodes import Nodes
 from branchgraph._store import Keys, Layout, SnapshotKeys
-from branchgraph.v1.compare_pb2 import SnapshotList, SnapshotsRequest
 
 if TYPE_CHECKING:
     from branchgraph._branch import Branch, When
@@ -31,26 +29,25 @@ _DECODING = {
 }
 
 
-def snapshots(
-    nodes: Nodes, branches: "list[Branch]", at: "When | None"
-) -> "list[tuple[Branch, int]]":
-    """Each branch with the stamp to read it at, in the order of the names."""
+def members(branches: "list[Branch]", id: str, at: "When | None") -> list[SnapshotKeys]:
+    """Each branch's store, in the order of the names."""
     if not branches:
         raise InvalidArgument("name at least one branch")
     ordered = sorted(branches, key=lambda branch: branch.name)
     if at is not None:
-        return [(branch, branch._snapshot(at).stamp) for branch in ordered]
-    request = SnapshotsRequest(branches=[branch._ref for branch in ordered])
-    latest = nodes.call("Compare/Snapshots", request, SnapshotList).snapshots
-    return [(branch, each.snapshot.stamp) for branch, each in zip(ordered, latest, strict=True)]
+        with ThreadPoolExecutor(_chunks.UNDER_WAY_MAX) as threads:
+            return list(threads.map(lambda branch: SnapshotKeys.at(branch, id, at), ordered))
+    rows = _compare.rows(ordered[0]._nodes, [branch._ref for branch in ordered], [id], [])
+    by_name = {row.branch: row for row in rows}
+    found = ((branch, by_name[branch.name]) for branch in ordered)
+    return [SnapshotKeys(branch, id, row.stamp, row.props) for branch, row in found]
 
 
 class EnsembleKeys(Keys):
-    def __init__(self, snapshots: "list[tuple[Branch, int]]", id: str) -> None:
-        self.id = id
-        with ThreadPoolExecutor(_chunks.UNDER_WAY_MAX) as threads:
-            self._members = list(threads.map(lambda at: SnapshotKeys(at[0], id, at[1]), snapshots))
-        self._layout = Layout(None)
+    def __init__(self, members: list[SnapshotKeys]) -> None:
+        self.id = members[0].id
+        self._members = members
+        self._layout = Layout({})
         self._names: dict[str, bytes] = {}
         """The one chunk of each group's coordinate `branch`."""
         self._stacked: dict[str, Metadata] = {}

@@ -21,6 +21,7 @@ if TYPE_CHECKING:
 _SLOT = "file"
 _HASH_DIGITS = 32
 _CHECK_SECONDS = 1
+_READERS = 3  # More would only contend for the interpreter.
 
 
 class _Hold:
@@ -162,7 +163,7 @@ class _Reader(io.RawIOBase):
     def __init__(self, branch: "Branch", id: str, stamp: int) -> None:
         self.name = id
         self._branch, self._stamp = branch, stamp
-        self._threads = ThreadPoolExecutor(_chunks.UNDER_WAY_MAX, "branchgraph-read")
+        self._threads = ThreadPoolExecutor(_READERS, "branchgraph-read")
         self._blocks: dict[int, Future[bytes]] = {}
         self._position = self._last_block = self._ahead = 0
         self._hold: Transaction | None = None

@@ -103,7 +103,8 @@ class FrameSocket:
                 raise
             messages = []
             while len(received) >= (end := _frame_end(received)):
-                messages.append(bytes(received[4:end]))
+                # A view spares a large message one copy.
+                messages.append(bytes((memoryview(received) if end > _LARGE_BYTES else received)[4:end]))
                 del received[:end]
                 self._greeted = True
             if end > _FRAME_BYTES_MAX:

@@ -10,11 +10,10 @@ from typing import TYPE_CHECKING, Any, TypeVar
 
 from branchgraph import _chunks, _values
 from branchgraph._errors import InvalidArgument, NotFound
-from branchgraph._values import Entity
 from branchgraph.v1.files_pb2 import EditChunks, Slot
 
 if TYPE_CHECKING:
-    from branchgraph._branch import Branch
+    from branchgraph._branch import Branch, When
     from branchgraph._transaction import Transaction
 
 T = TypeVar("T")
@@ -57,13 +56,12 @@ def _dimensions(key: str, document: bytes) -> list[str] | None:
 class Layout:
     """What a store's entity says of it."""
 
-    def __init__(self, entity: Entity | None) -> None:
-        props = {} if entity is None else entity.props
+    def __init__(self, props: dict[str, Any], is_kept: bool = False) -> None:
         self.documents: dict[str, str | bytes] = _named(props, _METADATA)
         self.arrays = {_folder(key): key for key in _named(props, _DIMENSIONS)}
         """The key of each array's metadata, by its folder."""
         self.is_loose = _LOOSE in props
-        self.is_kept = entity is not None and entity.kept
+        self.is_kept = is_kept
 
     def array_of(self, key: str) -> str | None:
         """The folder of the array that the key lies in."""
@@ -121,12 +119,17 @@ class Keys:
 
 
 class SnapshotKeys(Keys):
-    def __init__(self, branch: "Branch", id: str, stamp: int) -> None:
-        self.branch, self.id, self.stamp = branch, id, stamp
-        entity = self.reading(lambda tx: tx.get(id))
-        if entity is None:
+    def __init__(self, branch: "Branch", id: str, stamp: int, props: dict[str, Any] | None) -> None:
+        if props is None:
             raise NotFound(f"there is no store {id!r} on the branch {branch.name!r}")
-        self._layout = Layout(entity)
+        self.branch, self.id, self.stamp = branch, id, stamp
+        self._layout = Layout(props)
+
+    @classmethod
+    def at(cls, branch: "Branch", id: str, when: "When | None") -> "SnapshotKeys":
+        stamp = branch._snapshot(when).stamp
+        entity = _chunks.at_stamp(branch, stamp, lambda tx: tx.get(id))
+        return cls(branch, id, stamp, None if entity is None else entity.props)
 
     def __repr__(self) -> str:
         return f"{self.id!r} of {self.branch.name}@{self.stamp}"
@@ -147,7 +150,7 @@ class TransactionKeys(Keys):
     def __init__(self, tx: "Transaction", id: str) -> None:
         self.tx, self.id = tx, id
         self._lock = threading.RLock()
-        self._layout = Layout(None)
+        self._layout = Layout({})
         self._edits_seen = -1
         self._prepared: set[str | None] = set()
 
@@ -161,7 +164,8 @@ class TransactionKeys(Keys):
         with self._lock:
             if self._edits_seen != self.tx._edit_count:  # Any other edit may have changed it.
                 self._edits_seen = self.tx._edit_count
-                self._layout = Layout(self.tx.get(self.id))
+                entity = self.tx.get(self.id)
+                self._layout = Layout(entity.props, entity.kept) if entity else Layout({})
                 self._prepared = set()
             return self._layout
 
