@@ -55,7 +55,7 @@ Stores that were released, collected and made again under the same id broke thre
 
 | Shown as | Cause | Now |
 | --- | --- | --- |
-| Two chunks in a slot | Remains of an earlier store's links passed for the later one's, once a merge had hidden its header under a new stamp | Sweeps and merges clear them, as they do an earlier body |
+| Two chunks in a slot | Remains of an earlier store's links passed for the later one's. Probably a merge had hidden its header under a new stamp; the two seeds were not traced further | Sweeps and merges clear them, as they do an earlier body |
 | An array with chunks missing | A revived entity does not get links that the source has only as remains | Slots are exempt, since they are decided already |
 | Found by reading: metadata without its chunks | A `put` on remains shows merges the old props, but not the old links | It creates a collected store anew |
 
@@ -63,7 +63,7 @@ Zarr's own tests found that a strong transaction which read its own upload confl
 
 ## Measured
 
-MEASURED
+`scripts/time-files` takes the figures.
 
 ## What stands in the way
 

@@ -740,3 +740,4 @@ A model that wrote none of these changes read them all.
 | `Night.watchForLostLeaders` | It compares leaders with the newest catalog, and not with one that is up to 50 ms old | The test was wrong. It took a handover that the controller had asked for 17 ms earlier for a lost leader, on seed 7 of `thriceTheCapacityIsOfferedToColdNodes` |
 | `HotForksTest.placementSettlesSoon...` | Up to 12 seeds until one fails, in place of 3. Its mark also names a fork that is divided needlessly | Stricter. Three seeds could all pass by chance, and the second failure has the same cause |
 | `EntityImageTest.aHolderThatComesToLeadForks...` | The forks get a load | The promise changed. It now also demands that the part stays while they are idle |
+| `EntityImageTest.withoutContent` | A read without content must also give the content's size | Stricter. Replies have gained that field |
