@@ -104,7 +104,9 @@ class FrameSocket:
             messages = []
             while len(received) >= (end := _frame_end(received)):
                 # A view spares a large message one copy.
-                messages.append(bytes((memoryview(received) if end > _LARGE_BYTES else received)[4:end]))
+                messages.append(
+                    bytes((memoryview(received) if end > _LARGE_BYTES else received)[4:end])
+                )
                 del received[:end]
                 self._greeted = True
             if end > _FRAME_BYTES_MAX:

@@ -563,7 +563,10 @@ class EntityImageTest {
 
   private static Found withoutContent(Found found) {
     return found.hasEntity()
-        ? found.toBuilder().setEntity(found.getEntity().toBuilder().clearContent()).setContentSize(found.getEntity().getContent().size()).build()
+        ? found.toBuilder()
+            .setEntity(found.getEntity().toBuilder().clearContent())
+            .setContentSize(found.getEntity().getContent().size())
+            .build()
         : found;
   }
 

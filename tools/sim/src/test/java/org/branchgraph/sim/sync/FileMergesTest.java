@@ -22,8 +22,7 @@ import org.junit.jupiter.api.Test;
 /** Files and arrays in the kinds of merge that {@link FileHistory} does not draw. */
 class FileMergesTest {
   private static final String ID = "results";
-  private static final PlainStore FIRST =
-      new PlainStore("aabbcc", "x", Map.of("q", array("f", 3)));
+  private static final PlainStore FIRST = new PlainStore("aabbcc", "x", Map.of("q", array("f", 3)));
 
   @Test
   void aTypeTakesThemAndAPropNever() {
@@ -77,7 +76,9 @@ class FileMergesTest {
           SimBranch branch = site.branch(writer);
           var edits = new ChunkClient(branch).upload(ID, FIRST, withChunk(FIRST, 2, "f9"));
           var late =
-              site.world.lane().start(
+              site.world
+                  .lane()
+                  .start(
                       () -> {
                         site.world.sleep(site.world.random().nextLong(rebases ? 600 : 150));
                         Runnable commit =
@@ -89,7 +90,7 @@ class FileMergesTest {
                                       }
                                     });
                         // A rebase may have taken the branch by then.
-assertThat(ClientError.codeOf(commit)).isIn(null, ErrorCode.NOT_FOUND);
+                        assertThat(ClientError.codeOf(commit)).isIn(null, ErrorCode.NOT_FOUND);
                       });
           new Commits(site)
               .run(
