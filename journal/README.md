@@ -24,6 +24,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [reads-and-later-edits](design/reads-and-later-edits.md) | Which of its transaction's edits a read of several pages sees |
 | [indexes](design/indexes.md) | Indexes are supersets in memory |
 | [tables](design/tables.md) | Scans and walks run on tables |
+| [columns-across-branches](design/columns-across-branches.md) | Scans as Arrow batches, aggregates over many branches, and Parquet out |
 | [bolt](design/bolt.md) | Bolt is a translator on the node |
 | [queries](design/queries.md) | How Cypher is parsed, planned and run inside a transaction |
 | [names-in-queries](design/names-in-queries.md) | Why one pass resolves all names |

@@ -741,3 +741,9 @@ A model that wrote none of these changes read them all.
 | `HotForksTest.placementSettlesSoon...` | Up to 12 seeds until one fails, in place of 3. Its mark also names a fork that is divided needlessly | Stricter. Three seeds could all pass by chance, and the second failure has the same cause |
 | `EntityImageTest.aHolderThatComesToLeadForks...` | The forks get a load | The promise changed. It now also demands that the part stays while they are idle |
 | `EntityImageTest.withoutContent` | A read without content must also give the content's size | Stricter. Replies have gained that field |
+
+## Tables
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `ParquetTest.aRowGroupThatCannotFitIsRefusedByName` | Removed | Outdated by design. The same file in the same heap must now be read, in `soMayARowGroup`, which was a known issue |

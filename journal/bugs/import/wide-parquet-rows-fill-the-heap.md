@@ -16,10 +16,12 @@
 | Hardwood 1.1.0 | Still out of memory in 512 MiB |
 | 1.1.0 with its internal property for the batch size at 256 | 157 MiB live, and 2 µs more for each narrow row in one run. But that release refuses both files of fastparquet's that were tried, over 8 bytes left after a page's values. The project's tests passed, since all their fixtures are pyarrow's |
 
-**Refused.** A group whose first batch takes over half of the heap, by the sizes in the footer. One of 343 MiB failed in 620 MiB and was read in 720 MiB with G1. With import's own collector it failed in 720 MiB and was read in 1,000 MiB. A lower limit would refuse files that load. The library's batches have at least 16,384 rows, and its reader of rows has no setting for that.
+**The second fix.** For a while a group was refused if its first batch took over half of the heap, and one a little below that still ran out of memory: 343 MiB failed in 720 MiB. Hardwood's batches have at least 16,384 rows.
+Now a group whose batch would take over a twelfth of the heap is read by Apache's library, and handed to Hardwood as files of 4 MB in memory, so its values are converted by the same code. A dictionary hides a column's size, so the first 64 values of each column of bytes are measured.
+Apache's own reader of files holds a whole group, and fails on empty groups and on the type `GEOMETRY`. So `SmallerGroups` feeds it single pages.
 
-**What is left.** Such a group cannot be loaded, and one a little below the limit, or one whose dictionary hides its size, still runs out of memory. Take 1.1's property once the library reads fastparquet's files again.
+**What is left.** One page must fit. A dictionary whose large values all come after a group's first 64 rows still hides them.
 
-**Cost.** The library reads ahead within a row group only.
+**Cost.** The library reads ahead within a row group only. A group that is cut up is decoded twice.
 
-**Test.** `ParquetTest.aFileOrAnIgnoredColumnMayBeLargerThanTheHeap`. `aRowGroupThatCannotFitIsRefusedByName` has the refusal. `soMayARowGroup` is expected to fail.
+**Test.** `ParquetTest.aFileOrAnIgnoredColumnMayBeLargerThanTheHeap`, `soMayARowGroup`, `soMayOneWhoseDictionaryHidesItsSize` and `aGroupThatIsCutUpKeepsItsValues`.

@@ -160,7 +160,7 @@ class _Across:
             raise InvalidArgument("give at least one branch")
         self._run = run
         self._finish = finish
-        self._stamps: dict[str, int] = {}
+        self._read: dict[str, Transaction | None] = {}
         self._left = deque(branches)
         self._at_once = _BRANCHES_AT_ONCE
         self._begun: deque[tuple[str, Result]] = deque()
@@ -176,7 +176,7 @@ class _Across:
             page = result._fetch()
             if page is not None:
                 return (name,), page[1]
-            self._stamps[name] = result.stamp or 0
+            self._read[name] = result._transaction
             self._begun.popleft()
             if not self._begun:
                 self._begin_more()
@@ -184,7 +184,7 @@ class _Across:
         return None
 
     def stamps(self) -> dict[str, int]:
-        return dict(self._stamps)
+        return {name: each.snapshot for name, each in self._read.items() if each}
 
     def close(self) -> None:
         self._closed = bool(self._begun)

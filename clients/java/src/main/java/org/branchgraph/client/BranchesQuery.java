@@ -2,6 +2,7 @@ package org.branchgraph.client;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import org.branchgraph.api.Glob;
 import org.branchgraph.pump.Workers;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +30,7 @@ final class BranchesQuery extends AbstractIterator<List<@Nullable Object>> {
 
   private final Query query;
   private final List<Branch> all;
-  private final Map<String, Long> stamps = new LinkedHashMap<>();
+  private final Map<String, LongSupplier> stamps = new LinkedHashMap<>();
   private final Deque<Branch> left;
   private final Deque<Begun> begun = new ArrayDeque<>();
   private int atOnce = AT_ONCE;
@@ -73,7 +75,11 @@ final class BranchesQuery extends AbstractIterator<List<@Nullable Object>> {
     List<String> columns = new ArrayList<>(List.of("branch"));
     columns.addAll(rows.begun.getFirst().result().columns());
     return new QueryResult(
-        columns, () -> 0, () -> Collections.unmodifiableMap(rows.stamps), rows, rows::close);
+        columns,
+        () -> 0,
+        () -> new LinkedHashMap<>(Maps.transformValues(rows.stamps, LongSupplier::getAsLong)),
+        rows,
+        rows::close);
   }
 
   /** A branch whose name looks like a glob is meant alone. */
@@ -97,7 +103,7 @@ final class BranchesQuery extends AbstractIterator<List<@Nullable Object>> {
     while (begun.isEmpty() || !begun.getFirst().rows().hasNext()) {
       if (!begun.isEmpty()) {
         Begun ended = begun.remove();
-        stamps.put(ended.branch(), ended.result().stamp());
+        stamps.put(ended.branch(), ended.result().stamp);
       } else if (!left.isEmpty()) {
         beginMore();
       } else {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class QueryResult implements AutoCloseable, Iterable<List<@Nullable Object>> {
   private final List<String> columns;
-  private final LongSupplier stamp;
+  final LongSupplier stamp;
   private final Iterator<List<@Nullable Object>> rows;
   private final Runnable closing;
   private final Supplier<Map<String, Long>> stamps;

@@ -390,11 +390,16 @@ public final class Transaction extends Bag.Member {
       strong.noteSearch(search);
     }
     Optional<T> found = ask.apply(view);
+    requireStillKept(view);
+    found.ifPresent(unused -> pinSnapshot());
+    return found;
+  }
+
+  /** For after reading a {@link #wholeView}. */
+  public void requireStillKept(View view) {
     if (snapshot instanceof FixedSnapshot fixed) {
       fixed.views().requireStillKept(fixed.branch(), view);
     }
-    found.ifPresent(unused -> pinSnapshot());
-    return found;
   }
 
   /** The snapshot's layers, for a reader that goes to all of their shards by a way of its own. */

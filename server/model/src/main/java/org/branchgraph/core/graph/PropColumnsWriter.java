@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -108,7 +107,7 @@ public final class PropColumnsWriter {
       begin(Math.max(own.end - own.at, inherited.end - inherited.at));
     }
     while (own.valid() || inherited.valid()) {
-      int order = !own.valid() ? 1 : !inherited.valid() ? -1 : own.compareTo(inherited);
+      int order = !own.valid() ? 1 : !inherited.valid() ? -1 : order(own, inherited);
       PageCursor record = order <= 0 ? own : inherited;
       Part part = record.part();
       // The key lies beyond one of the two pages, so only the other can reach it.
@@ -130,6 +129,22 @@ public final class PropColumnsWriter {
       }
     }
     return true;
+  }
+
+  /** Most keys differ in their hashes. */
+  private static int order(PageCursor one, PageCursor other) {
+    long difference = one.hash() - other.hash();
+    return difference != 0 ? Long.signum(difference) : one.compareTo(other);
+  }
+
+  /** Names are too short to repay the checks and calls of {@code Arrays.equals}. */
+  private static boolean same(
+      byte[] one, int from, int to, byte[] other, int otherFrom, int otherTo) {
+    int differences = (to - from) ^ (otherTo - otherFrom);
+    for (int i = 0; differences == 0 && i < to - from; i++) {
+      differences = one[from + i] ^ other[otherFrom + i];
+    }
+    return differences == 0;
   }
 
   /** Sizes the columns for pages of so many bytes. */
@@ -167,8 +182,7 @@ public final class PropColumnsWriter {
       typeFrom = Encoder.start(array, field);
       field = Encoder.end(array, field);
     }
-    if (!record.isLive()
-        || (type != null && !Arrays.equals(array, typeFrom, field, type, 0, type.length))) {
+    if (!record.isLive() || (type != null && !same(array, typeFrom, field, type, 0, type.length))) {
       return;
     }
     header = array;
@@ -193,8 +207,7 @@ public final class PropColumnsWriter {
   private void addProp(PageCursor record) {
     int part = record.partOffset();
     if (header.length > 0
-        && Arrays.equals(
-            record.array, record.idOffset() + Short.BYTES, part, header, idFrom, idTo)) {
+        && same(record.array, record.idOffset() + Short.BYTES, part, header, idFrom, idTo)) {
       set(record.array, part + 1 + Short.BYTES, record.keyEnd, record.keyEnd, record.valueEnd);
     }
   }
@@ -217,7 +230,7 @@ public final class PropColumnsWriter {
     }
     for (int i = 0; i < columns.size(); i++) {
       byte[] name = columns.get(i).name;
-      if (Arrays.equals(array, from, to, name, 0, name.length)) {
+      if (same(array, from, to, name, 0, name.length)) {
         return columns.get(i);
       }
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.branchgraph.api.CellBatch;
 import org.branchgraph.api.QueryPage;
 import org.branchgraph.core.query.push.ColumnScans;
@@ -59,13 +60,14 @@ final class Answers {
     return of(_ -> sent(ready.remove()), ready::isEmpty);
   }
 
-  static Answer of(ColumnScans.Scan scan) {
+  static Answer of(ColumnScans.Scan scan, UnaryOperator<CellBatch> arranging) {
     return of(
         pause -> {
           QueryPage.Builder page = QueryPage.newBuilder();
           long bytes = 0;
           while (!scan.isDone()) {
-            if (scan.step() instanceof CellBatch batch) {
+            if (scan.step() instanceof CellBatch scanned) {
+              CellBatch batch = arranging.apply(scanned);
               page.addBatches(batch);
               bytes += batch.getSerializedSize();
             }

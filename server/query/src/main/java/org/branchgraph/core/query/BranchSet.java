@@ -99,6 +99,11 @@ final class BranchSet implements Branches {
   }
 
   @Override
+  public int count() {
+    return branches.size();
+  }
+
+  @Override
   public <T> Iterator<T> each(int ahead, Function<Member, Iterator<T>> items) {
     return new AbstractIterator<>() {
       private final Deque<Begun<T>> begun = new ArrayDeque<>();

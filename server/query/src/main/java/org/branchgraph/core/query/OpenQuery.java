@@ -25,8 +25,10 @@ import org.branchgraph.core.query.graph.EditedGraph;
 import org.branchgraph.core.query.index.IndexCommands;
 import org.branchgraph.core.query.index.Indexes;
 import org.branchgraph.core.query.parse.QueryParser;
+import org.branchgraph.core.query.plan.PlainColumns;
 import org.branchgraph.core.query.plan.QueryPlan;
 import org.branchgraph.core.query.plan.QueryPlanner;
+import org.branchgraph.core.query.push.ColumnScans;
 import org.branchgraph.core.query.resolve.QueryResolver;
 import org.branchgraph.core.query.run.Execution;
 import org.branchgraph.core.query.run.JointGraph;
@@ -145,7 +147,8 @@ final class OpenQuery {
           "a scan takes up to " + SCAN_PROPS_MAX + " props, each once and with a name");
     }
     transaction.forgoWrites();
-    answer = Answers.of(shared.parts().scans().open(scan, transaction, host.reader()));
+    answer =
+        Answers.of(shared.parts().scans().open(scan, transaction, host.reader()), batch -> batch);
     return next().addColumns("id").addAllColumns(scan.getPropsList());
   }
 
@@ -229,6 +232,10 @@ final class OpenQuery {
     } else if (alone) {
       transaction.forgoWrites();
     }
+    if (alone && columnar && byColumns(compiled.checked()) instanceof Answers.Answer scanned) {
+      answer = scanned;
+      return next().addAllColumns(compiled.execution().columns());
+    }
     ResultPages pages = pages(compiled.execution().open());
     answer = Answers.lazy(pages);
     QueryPage.Builder first = compiled.writes() ? write(pages, countsDetached) : next();
@@ -241,6 +248,20 @@ final class OpenQuery {
       transaction.holdStill();
     }
     return first.addAllColumns(compiled.execution().columns());
+  }
+
+  /** Null unless the query only lists columns of a fork. */
+  private Answers.@Nullable Answer byColumns(Plans.Checked query) {
+    ColumnScans scans = shared.parts().scans();
+    return query.statement().mode() == Statement.Mode.RUN
+            && transaction.branch().getParent() != 0
+            // A plain weak read can drop back to a stamp that all shards serve.
+            && (transaction.isStrong() || !transaction.layers().isWide())
+            && PlainColumns.of(query.plan()) instanceof PlainColumns plain
+            && plain.repeatsNoColumn()
+            && scans.isDenseAndAtMost(Long.MAX_VALUE, plain.scan(), transaction, host.reader())
+        ? Answers.of(scans.open(plain.scan(), transaction, host.reader()), plain::arranged)
+        : null;
   }
 
   private Compiled compile(org.branchgraph.api.Query request) {

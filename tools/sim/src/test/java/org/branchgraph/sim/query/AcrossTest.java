@@ -33,6 +33,8 @@ import org.branchgraph.api.PropScan;
 import org.branchgraph.api.Query;
 import org.branchgraph.api.QueryPage;
 import org.branchgraph.api.Request;
+import org.branchgraph.api.SetRetentionRequest;
+import org.branchgraph.api.SettingsGrpc;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.pump.Merger;
@@ -242,6 +244,8 @@ class AcrossTest {
       long stamp = tx.snapshot();
       String text = "MATCH (r:" + type + ") RETURN " + FACTS;
       assertSame(whole, plain(branch, stamp, text), text);
+      Query.Builder listing = Query.newBuilder().setText(text).setColumnar(true);
+      assertSame(rows(pages(client.branch(branch).at(stamp), listing)), whole, text);
 
       List<List<Object>> own =
           rows(
@@ -381,6 +385,50 @@ class AcrossTest {
           main.fork("late").write(trial::edit);
           IntStream.range(0, 4).forEach(_ -> trial.compareScan());
           trial.compareAcross();
+        });
+  }
+
+  /** The parent looks so large that the fork's entities are looked up in it one by one. */
+  @Test
+  void whatAForkHasSetIsWholeAcrossItsPages() {
+    Seeds.run(
+        1,
+        world -> {
+          SimBranch main =
+              SimCluster.start(world, SimSpec.of(1)).client().withTimeout(600_000).branch("main");
+          List<String> ids = IntStream.range(0, 5000).mapToObj(i -> "e" + i).toList();
+          Map<String, Object> inherited = Map.of("odd", "x".repeat(600), "peak", 0);
+          Lists.partition(ids, 1000)
+              .forEach(
+                  some -> main.write(tx -> some.forEach(id -> tx.create(id, "Reach", inherited))));
+          SimBranch fork = main.fork("fork");
+          fork.write(tx -> ids.forEach(id -> tx.set(id, Map.of("peak", 1))));
+          PropScan.Builder own =
+              PropScan.newBuilder().setOwn(true).setOnlyProps(true).addAllProps(PROPS);
+          assertThat(rows(pages(fork.strong(), Query.newBuilder().setScan(own))))
+              .hasSameSizeAs(ids)
+              .allMatch(row -> row.subList(1, 4).equals(List.of(1L, Props.NONE, Props.NONE)));
+        });
+  }
+
+  @Test
+  void aStampThatOnlyTheBranchsRetentionKeepsIsScanned() {
+    Seeds.run(
+        1,
+        world -> {
+          Trial trial = new Trial(world, spec(world, 3), 50);
+          SimBranch fork = trial.client.branch("main").fork("fork");
+          trial.client.call(
+              SettingsGrpc.getSetRetentionMethod(),
+              SetRetentionRequest.newBuilder().setBranch("fork").setMillis(86_400_000).build());
+          long stamp = fork.write(tx -> tx.set("e1", Map.of("peak", -1)));
+          fork.write(tx -> tx.set("e1", Map.of("peak", -2)));
+          world.sleep(120_000);
+          trial.client.collect(false);
+          PropScan.Builder own =
+              PropScan.newBuilder().setOwn(true).setOnlyProps(true).addProps("peak");
+          assertThat(rows(pages(fork.at(stamp), Query.newBuilder().setScan(own))))
+              .containsExactly(List.of("e1", -1L));
         });
   }
 

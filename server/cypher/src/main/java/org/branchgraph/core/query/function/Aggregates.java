@@ -38,6 +38,9 @@ public final class Aggregates {
       return false;
     }
 
+    /** It will get no more than so many values, and probably that many. */
+    default void expect(int count) {}
+
     Object result(Meter meter);
 
     /** For a run that has begun on another node. */

@@ -16,11 +16,13 @@ import org.branchgraph.core.query.value.QueryMemory;
 /** {@code percentileCont} and {@code percentileDisc}. It keeps 8 bytes for each value. */
 final class Percentile implements Aggregates.Accumulator {
   private static final long[] NONE = {};
+  private static final int FEW = 4;
   private static final int VALUES_PER_TICK = 16;
   private static final double EXACT_MAX = 0x1p53;
 
   private final boolean interpolates;
   private double share;
+  private int expected;
 
   /** See {@link #rankOf}. */
   private long[] floats = NONE;
@@ -79,11 +81,20 @@ final class Percentile implements Aggregates.Accumulator {
     return floatCount > 0;
   }
 
-  private static long[] withRoom(long[] values, int count, QueryMemory memory) {
+  @Override
+  public void expect(int count) {
+    expected = count;
+  }
+
+  private long[] withRoom(long[] values, int count, QueryMemory memory) {
     if (count < values.length) {
       return values;
     }
-    int length = Math.addExact(count, Math.max(4, count / 2));
+    // A column with few values should not take the room of a full one.
+    int length =
+        count >= FEW && count < expected
+            ? expected
+            : Math.addExact(count, Math.max(FEW, count / 2));
     memory.add((long) Long.BYTES * length);
     long[] longer = Arrays.copyOf(values, length);
     memory.add((long) -Long.BYTES * count);

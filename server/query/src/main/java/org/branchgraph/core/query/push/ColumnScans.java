@@ -28,6 +28,9 @@ public final class ColumnScans {
   /** A scan passes over about so many inherited entities while one is read by its id. */
   private static final int ROWS_PER_READ = 8;
 
+  /** Larger pages would be arrays that the heap gives whole regions, and collects at great cost. */
+  private static final int PAGE_RECORDS = 4096;
+
   private static final int LAYERS_MAX = 32;
 
   /** About what an entity takes in a piece. */
@@ -106,6 +109,7 @@ public final class ColumnScans {
   private final class ByLayers implements Scan {
     private final PropScan scan;
     private final Transaction transaction;
+    private final View view;
     private final ViewName top;
     private final ViewName below;
     private final PropColumnsWriter writer;
@@ -130,6 +134,7 @@ public final class ColumnScans {
     ByLayers(PropScan scan, Transaction transaction, View view) {
       this.scan = scan;
       this.transaction = transaction;
+      this.view = view;
       top = ViewNames.of(new View(List.of(view.top())), sites.router.map());
       below = below(view);
       writer = new PropColumnsWriter(scan);
@@ -155,6 +160,7 @@ public final class ColumnScans {
                       && Spans.ORDER.compare(inheritedLimit, ownLimit) < 0)
               ? inheritedLimit
               : ownLimit;
+      transaction.requireStillKept(view);
       deadline.account().cover(PropColumnsWriter.HELD_BYTES_MAX, deadline);
       boolean arrived = workers.compute(() -> writer.add(own, inherited, end));
       ownEnd = arrived && !end.isEmpty() && end.equals(ownLimit) ? null : ownLimit;
@@ -173,9 +179,7 @@ public final class ColumnScans {
 
     private ByteString readOwn(Deadline deadline) {
       Span rest = Spans.all().startingAt(reached);
-      Page page =
-          scanner.firstPage(top, rest, Part.PROP, new Need(top, Set.of(), false, null, deadline));
-      scanner.requireRetained(top);
+      Page page = scanner.ownPage(top, rest, PAGE_RECORDS, deadline);
       own = PageCursor.of(page);
       ByteString end =
           ViewScanner.restAfter(rest, page, Part.PROP) instanceof Span next
@@ -196,7 +200,7 @@ public final class ColumnScans {
       return end;
     }
 
-    /** But for one that lies before the page, and has been added already. */
+    /** Those that lie within the page, so also that of the props with which the next begins. */
     private Page headersUnder(Page page, Deadline deadline) {
       Set<String> props = Set.copyOf(scan.getPropsList());
       Set<ByteString> headers = new LinkedHashSet<>();
@@ -208,6 +212,9 @@ public final class ColumnScans {
               }
             }
           });
+      if (Keys.isRecord(page.getResume()) && Keys.part(page.getResume()) == Part.PROP) {
+        headers.add(Keys.header(Keys.entity(page.getResume())));
+      }
       headers.removeIf(header -> Spans.ORDER.compare(header, reached) < 0);
       return pieces.read(headers.stream().map(Spans::of).toList(), below, scan, deadline);
     }

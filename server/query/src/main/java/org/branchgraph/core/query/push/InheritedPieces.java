@@ -1,6 +1,8 @@
 package org.branchgraph.core.query.push;
 
+import org.branchgraph.core.runtime.Failure;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Set;
@@ -15,6 +17,7 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What forks inherit of a scan's props, in pieces that the node keeps. Forks of one parent share
@@ -26,10 +29,19 @@ final class InheritedPieces {
   /** With more changed entities between two stamps, a piece is read anew. */
   private static final int CHANGES_MAX = 256;
 
+  private static final int BYTES_PER_HEADER_MAX = 600;
+
   /** The records of the entities from some hash up to this one. */
   record Piece(ViewName view, Page records, long to) {}
 
   private record Key(ViewName anyStamp, PropScan props, long from) {}
+
+  private record ChangesKey(Key piece, ViewName view, long to) {}
+
+  /**
+   * The entities in which a piece may differ at any stamp from one to another, if that is known.
+   */
+  private record Changes(long from, long to, @Nullable List<ByteString> headers) {}
 
   private final TableCache cache;
   private final ViewScanner scanner;
@@ -48,23 +60,65 @@ final class InheritedPieces {
         new Key(ViewNames.atAnyStamp(view), scan.toBuilder().clearType().clearOwn().build(), hash);
     Piece kept =
         shared.inTurn(key, () -> cache.get(key) instanceof Piece piece ? piece : keep(key, need));
-    if (ViewNames.areSame(kept.view().getLayers(0), view.getLayers(0))) {
+    ViewLayer wanted = view.getLayers(0);
+    if (ViewNames.areSame(kept.view().getLayers(0), wanted)) {
       return kept;
     }
+    ChangesKey near = new ChangesKey(key, kept.view(), kept.to());
+    Changes family = shared.inTurn(near, () -> changesAround(near, wanted, deadline));
+    List<ByteString> headers =
+        family.headers() != null
+            ? family.headers()
+            : between(kept.view().getLayers(0), wanted, near, deadline);
+    return headers == null ? keep(key, need) : patched(kept, headers, scan, need);
+  }
+
+  /**
+   * Forks that are made one by one have many stamps, and one look at the parent serves them all.
+   */
+  private Changes changesAround(ChangesKey key, ViewLayer wanted, Deadline deadline) {
+    long stamp = wanted.getStamp();
+    if (cache.get(key) instanceof Changes known && known.from() <= stamp && stamp <= known.to()) {
+      return known;
+    }
+    ViewLayer kept = key.view().getLayers(0);
+    long from = Math.min(kept.getStamp(), stamp);
+    long to = Longs.max(kept.getStamp(), stamp, scanner.lastForkPoint(wanted.getId()));
+    Changes found = new Changes(from, to, between(at(wanted, from), at(wanted, to), key, deadline));
+    cache.put(
+        key,
+        found,
+        found.headers() == null ? 0 : (long) BYTES_PER_HEADER_MAX * found.headers().size());
+    return found;
+  }
+
+  private static ViewLayer at(ViewLayer layer, long stamp) {
+    return layer.toBuilder().setStamp(stamp).setSameSince(stamp).build();
+  }
+
+  /** The headers of the entities that may differ. Null if they are too many, or nobody can tell. */
+  private @Nullable List<ByteString> between(
+      ViewLayer one, ViewLayer other, ChangesKey key, Deadline deadline) {
+    PropScan scan = key.piece().props();
+    Set<String> props = Set.copyOf(scan.getPropsList());
     try (Account memory = deadline.account().forRequest()) {
       ChangedKeys changed =
           new ChangedKeys(
               record ->
-                  PropColumnsWriter.matters(scan, need.props(), record)
+                  PropColumnsWriter.matters(scan, props, record)
                       ? Keys.header(Keys.entity(record.key()))
                       : null,
               CHANGES_MAX,
               memory);
-      Span span = Spans.hashes(hash, kept.to());
-      return scanner.noteBetween(
-              kept.view().getLayers(0), view.getLayers(0), span, changed, deadline)
-          ? patched(kept, changed.keys(), scan, need)
-          : keep(key, need);
+      Span span = Spans.hashes(key.piece().from(), key.to());
+      Deadline patience = deadline.within(Math.min(RemoteSnapshot.PATIENCE_MILLIS, deadline.millisLeft() / 8));
+      return scanner.noteBetween(one, other, span, changed, patience) ? changed.keys() : null;
+    } catch (Failure failure) {
+      // Only leaders know what has changed, while any replica can serve the piece.
+      if (failure.isTransient() || failure.kind() == Failure.Kind.EXPIRED) {
+        return null;
+      }
+      throw failure;
     }
   }
 
@@ -92,7 +146,7 @@ final class InheritedPieces {
   /** What matters of some spans, which are in order. Nothing is kept of it. */
   Page read(List<Span> spans, ViewName view, PropScan scan, Deadline deadline) {
     PageWriter records = new PageWriter();
-    scanner.readWhole(
+    scanner.readUnchecked(
         new Need(view, Set.of(), false, null, deadline),
         spans,
         pages -> copy(scan, pages, records, deadline));
@@ -111,9 +165,11 @@ final class InheritedPieces {
         rest = rest.endingAt(Spans.hashes(0, to).getTo());
       }
     }
-    scanner.requireRetained(need.view());
     Piece piece = new Piece(need.view(), Pages.detached(records.build()), to);
-    cache.put(key, piece, piece.records().bytes());
+    // Otherwise only the reader's transaction can tell whether any of it was pruned meanwhile.
+    if (scanner.isRetained(need.view())) {
+      cache.put(key, piece, piece.records().bytes());
+    }
     return piece;
   }
 

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.graph.Keys;
@@ -88,6 +89,13 @@ final class ViewScanner {
         : Spans.after(span, page);
   }
 
+  /** The first so many records that the view's only layer has in the span, with tombstones. */
+  Page ownPage(ViewName top, Span span, int limit, Deadline deadline) {
+    deadline.giveWay("scanning");
+    ScanSpec spec = spec(ViewNames.layer(top.getLayers(0))).toBuilder().setLimit(limit).build();
+    return reader.layers().scan(spec, span, deadline.within(stepMillis));
+  }
+
   /** With tombstones, and with the collector's records of all layers. */
   private List<Page> read(ViewName view, List<Span> spans, Deadline deadline) {
     deadline.giveWay("reading a table");
@@ -107,6 +115,12 @@ final class ViewScanner {
 
   /** Hands over all pages of the spans, in their order, a few at a time. */
   void readWhole(Need need, List<Span> spans, Consumer<List<Page>> taker) {
+    readUnchecked(need, spans, taker);
+    requireRetained(need.view());
+  }
+
+  /** The same for a caller that checks itself whether the stamp is still kept. */
+  void readUnchecked(Need need, List<Span> spans, Consumer<List<Page>> taker) {
     for (List<Span> some : Lists.partition(spans, ENTITIES_PER_READ)) {
       List<Page> pages = new ArrayList<>();
       SpanReader each =
@@ -121,7 +135,6 @@ final class ViewScanner {
       }
       handOver(pages, taker);
     }
-    requireRetained(need.view());
   }
 
   private static void handOver(List<Page> pages, Consumer<List<Page>> taker) {
@@ -136,6 +149,17 @@ final class ViewScanner {
     if (view.getLayers(0).getPinned() && !isRetained(view)) {
       throw Failure.Kind.EXPIRED.because("the stamp is not kept any more");
     }
+  }
+
+  /** The latest stamp at which a living branch was forked from the layer, or 0. */
+  long lastForkPoint(int layer) {
+    return catalog
+        .view()
+        .branches()
+        .filter(it -> it.getParent() == layer && it.getDeletedAt() == 0)
+        .mapToLong(Branch::getForkedAt)
+        .max()
+        .orElse(0);
   }
 
   boolean isRetained(ViewName view) {

@@ -262,7 +262,7 @@ final class Across {
       formulas =
           new AggregationGroups.Formulas(
               step.keys(), step.aggregates(), joint, RowLayout.EMPTY.withComputed(operands));
-      byColumns = ColumnGrouping.of(with(own, step), joint);
+      byColumns = ColumnGrouping.of(with(own, step), branches.count(), joint);
     }
 
     Rows rows(QueryMemory memory) {

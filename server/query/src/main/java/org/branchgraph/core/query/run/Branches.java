@@ -24,6 +24,8 @@ public interface Branches {
     @Nullable Iterator<CellBatch> columns(PropScan scan, long entitiesMax);
   }
 
+  int count();
+
   /**
    * The items of each branch in turn, none of them null. It begins on a few branches at once.
    *

@@ -117,9 +117,11 @@ final class CellsReader {
     return packed.toByteArray();
   }
 
-  /** Whether the row has the same cells as one that was {@linkplain #packed packed}. */
-  static boolean matches(byte[] packed, CellsReader[] columns, int[] some, int row) {
-    int at = 0;
+  /**
+   * Whether the row has the same cells as one that was {@linkplain #packed packed} at the offset.
+   */
+  static boolean matches(byte[] packed, int offset, CellsReader[] columns, int[] some, int row) {
+    int at = offset;
     for (int index : some) {
       CellsReader column = columns[index];
       if (packed[at] != column.kinds[row]) {

@@ -1,14 +1,18 @@
 package org.branchgraph.core.query.run;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.branchgraph.api.CellBatch;
 import org.branchgraph.api.PropScan;
 import org.branchgraph.core.query.plan.Fragment;
-import org.branchgraph.core.query.plan.Leaves;
+import org.branchgraph.core.query.plan.PlainColumns;
 import org.branchgraph.core.query.plan.Pushdown;
 import org.branchgraph.core.query.plan.QueryPlan;
 import org.branchgraph.core.query.plan.Step;
@@ -24,18 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class ColumnGrouping {
   private static final int GUESS_BYTES = 64;
   private static final int ROWS_PER_TICK = 2;
-
-  /** The group of a row, what that row had in the keys' columns, and the group of the next. */
-  private static final class Guess {
-    final AggregationGroups.Group group;
-    final byte[] cells;
-    @Nullable Guess next;
-
-    Guess(AggregationGroups.Group group, byte[] cells) {
-      this.group = group;
-      this.cells = cells;
-    }
-  }
 
   private final PropScan scan;
   private final List<Expr> leaves;
@@ -57,40 +49,44 @@ final class ColumnGrouping {
 
   private final boolean keysNameBranch;
   private final boolean keepsMuch;
-  private final Map<AggregationGroups.Group, Guess> guesses = new IdentityHashMap<>();
-  private @Nullable Guess last;
+  private final boolean hasOneRowInEachBranch;
+  private final int branchCount;
+
+  // The groups in the order in which they were met, and what their first rows had in the keys'
+  // columns.
+  private final List<AggregationGroups.Group> met = new ArrayList<>();
+  private byte[] metCells = {};
+  private final IntArrayList metStarts = IntArrayList.of(0);
+  private final Object2IntMap<AggregationGroups.Group> places = new Object2IntOpenHashMap<>();
+
+  /** The place among those of the next row's group, most likely. */
+  private int guess;
+
   private String lastBranch = "";
 
   /** Null unless the steps are a scan of one type, and an aggregation of its nodes' leaves. */
-  static @Nullable ColumnGrouping of(List<Step> steps, Context context) {
-    // Scans leave out a root that is not in use.
-    if (!(steps.getFirst() instanceof Step.Scan(String node, String type))
-        || type == null
-        || type.equals("Root")) {
+  static @Nullable ColumnGrouping of(List<Step> steps, int branchCount, Context context) {
+    if (!(steps.getFirst() instanceof Step.Scan first
+        && PlainColumns.typeOf(first) instanceof String type)) {
       return null;
     }
     Pushdown plan =
-        Pushdown.of(node, type, new QueryPlan(steps.subList(1, steps.size()), List.of()));
+        Pushdown.of(first.node(), type, new QueryPlan(steps.subList(1, steps.size()), List.of()));
     return plan.totals() instanceof Step.Aggregate step
             && step.aggregates().stream().noneMatch(Expr.Call::distinct)
             && plan.fragment().ending() instanceof Fragment.Totals totals
-        ? new ColumnGrouping(type, plan.fragment(), totals, context)
+        ? new ColumnGrouping(type, plan.fragment(), totals, branchCount, context)
         : null;
   }
 
-  private ColumnGrouping(String type, Fragment fragment, Fragment.Totals totals, Context context) {
-    List<String> props = List.copyOf(fragment.props());
-    scan = PropScan.newBuilder().setType(type).setOnlyProps(true).addAllProps(props).build();
+  private ColumnGrouping(
+      String type, Fragment fragment, Fragment.Totals totals, int branchCount, Context context) {
+    this.branchCount = branchCount;
     leaves = fragment.leaves();
+    PlainColumns plain = PlainColumns.of(type, leaves);
+    scan = plain.scan();
+    columnOf = Ints.toArray(plain.places());
     meter = context.meter();
-    columnOf =
-        leaves.stream()
-            .mapToInt(
-                leaf ->
-                    Leaves.readsType(leaf)
-                        ? -1
-                        : Leaves.propOf(leaf).map(prop -> 1 + props.indexOf(prop)).orElse(0))
-            .toArray();
     RowLayout layout = RowLayout.EMPTY.withComputed(leaves).withComputed(List.of(Expr.BRANCH));
     List<Expr> tests =
         fragment.conditions().stream()
@@ -111,6 +107,11 @@ final class ColumnGrouping {
       argumentLeaves.add(leavesIn(call.arguments()));
     }
     plainColumns = totals.aggregates().stream().mapToInt(this::plainColumn).toArray();
+    hasOneRowInEachBranch =
+        tests.isEmpty()
+            && totals.keys().size() == 1
+            && leaves.contains(totals.keys().getFirst())
+            && Arrays.equals(keyColumns, new int[] {0});
     keepsMuch =
         IntStream.of(keyColumns).anyMatch(column -> column == 0)
             || totals.aggregates().stream().anyMatch(call -> call.name().startsWith("percentile"));
@@ -155,9 +156,10 @@ final class ColumnGrouping {
     }
     row[leaves.size()] = branch;
     if (keysNameBranch && !branch.equals(lastBranch)) {
-      memory.add(-guesses.values().stream().mapToLong(it -> GUESS_BYTES + it.cells.length).sum());
-      guesses.clear();
-      last = null;
+      memory.add(-(long) GUESS_BYTES * met.size() - 2L * metStarts.getInt(met.size()));
+      met.clear();
+      metStarts.size(1);
+      places.clear();
     }
     lastBranch = branch;
     for (int at = 0; at < columns[0].size(); at++) {
@@ -186,24 +188,28 @@ final class ColumnGrouping {
 
   private AggregationGroups.Group groupOf(
       CellsReader[] columns, int at, Object[] row, AggregationGroups groups, QueryMemory memory) {
-    if (last != null
-        && last.next instanceof Guess guess
-        && CellsReader.matches(guess.cells, columns, keyColumns, at)) {
-      last = guess;
-      return guess.group;
+    if (guess < met.size()
+        && CellsReader.matches(metCells, metStarts.getInt(guess), columns, keyColumns, at)) {
+      return met.get(keyColumns.length == 0 ? guess : guess++);
     }
     fill(row, keyLeaves, columns, at);
     AggregationGroups.Group group = groups.withKeys(valuesOf(keys, row));
-    Guess guess = guesses.get(group);
-    if (guess == null) {
-      guess = new Guess(group, CellsReader.packed(columns, keyColumns, at));
-      memory.add(GUESS_BYTES + guess.cells.length);
-      guesses.put(group, guess);
+    int place = places.getOrDefault(group, met.size());
+    if (place == met.size()) {
+      byte[] cells = CellsReader.packed(columns, keyColumns, at);
+      memory.add(GUESS_BYTES + 2L * cells.length);
+      places.put(group, place);
+      met.add(group);
+      int start = metStarts.getInt(place);
+      metCells = Bytes.ensureCapacity(metCells, start + cells.length, start);
+      System.arraycopy(cells, 0, metCells, start, cells.length);
+      metStarts.add(start + cells.length);
+      for (int i = 0; hasOneRowInEachBranch && i < plainColumns.length; i++) {
+        group.accumulators[i].expect(branchCount);
+      }
     }
-    if (last != null) {
-      last.next = guess;
-    }
-    last = guess;
+    // Without keys, all rows have the one group.
+    guess = keyColumns.length == 0 ? place : place + 1;
     return group;
   }
 
