@@ -1,6 +1,5 @@
 package org.branchgraph.core.query.push;
 
-import org.branchgraph.core.runtime.Failure;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -17,6 +16,7 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,7 +111,8 @@ final class InheritedPieces {
               CHANGES_MAX,
               memory);
       Span span = Spans.hashes(key.piece().from(), key.to());
-      Deadline patience = deadline.within(Math.min(RemoteSnapshot.PATIENCE_MILLIS, deadline.millisLeft() / 8));
+      Deadline patience =
+          deadline.within(Math.min(RemoteSnapshot.PATIENCE_MILLIS, deadline.millisLeft() / 8));
       return scanner.noteBetween(one, other, span, changed, patience) ? changed.keys() : null;
     } catch (Failure failure) {
       // Only leaders know what has changed, while any replica can serve the piece.
