@@ -36,9 +36,9 @@ final class NextRelease {
           """
           tellShards(deadline);
           var field = com.google.protobuf.UnknownFieldSet.newBuilder().mergeVarintField(999, 1);
-          AdminCommand novelty = AdminCommand.newBuilder().setUnknownFields(field.build()).build();
-          for (Shard shard : catalog.view().shards()) {
-            router.leaderCall(shard.getId(), ShardCalls.ADMIN_COMMAND, novelty, deadline);
+          var novelty = org.branchgraph.core.shard.AdminCommand.newBuilder().setUnknownFields(field.build()).build();
+          for (var shard : catalog.view().shards()) {
+            router.leaderCall(shard.getId(), org.branchgraph.core.shard.ShardCalls.ADMIN_COMMAND, novelty, deadline);
           }
           """),
       patched(
