@@ -172,6 +172,87 @@ class LoadByFilesTest {
   }
 
   @Test
+  void refusedLoadLeavesNothingWhateverFails() {
+    play(
+        6,
+        site -> {
+          String empty = site.digest("main");
+          List<Edit> rows = rows(site.world);
+          ((Edits) rows::add).link("e1", "to", "nobody");
+          Promise<LoadState> load = site.world.lane().spawn(() -> load(site, rows));
+          for (int faults = 0; faults < 6 && !load.isDone(); faults++) {
+            site.world.sleep(site.world.random().nextInt(700));
+            strike(site);
+          }
+          assertThat(load.await().getRefusal().getMissingIdsList()).containsExactly("nobody");
+          assertThat(site.digest("main")).isEqualTo(empty);
+          site.world.await(
+              "no row to be left", 120_000, () -> storedIds(site).equals(Set.of("root")));
+          site.populate("main", "p", 9);
+        });
+  }
+
+  @Test
+  void nodeThatLosesItsDiskMidwayGetsAllRows() {
+    play(
+        3,
+        site -> {
+          List<Edit> rows = rows(site.world);
+          commitToTwin(site, rows);
+          long before = site.branch("main").latestStamp();
+          Promise<LoadState> load = site.world.lane().spawn(() -> load(site, rows));
+          site.world.sleep(site.world.random().nextInt(3000));
+          SimNode node = site.world.pick(site.cluster.nodes());
+          node.crash();
+          node.wipe();
+          node.start();
+          assertSameAsTwin(site, before, committed(load.await()));
+        });
+  }
+
+  @Test
+  void forksAreSyncedMeanwhileAndTheLoadAfterwards() {
+    Pair.play(
+        2,
+        SPEC,
+        pair -> {
+          Site site = pair.source;
+          site.branch("main").fork("wet");
+          pair.sync(0, "main");
+          List<LoadSpool> all = spool(rows(site.world), 1);
+          BulkLoad load = begin(site);
+          send(site, load, all.getFirst());
+          site.populate("wet", "dam", 5);
+          pair.sync(0, "wet");
+          pair.assertMirrored("wet");
+
+          committed(commit(load, all));
+          pair.sync(0, "main");
+          pair.assertMirrored("main", "wet");
+        });
+  }
+
+  @Test
+  void branchThatIsDeletedMidwayComesBackEmpty() {
+    play(
+        2,
+        site -> {
+          site.branch("main").fork("wet");
+          String empty = site.digest("wet");
+          BulkLoad load = new BulkLoad(site.client.remote(), "wet", "job");
+          load.begin("");
+          send(site, load, spool(rows(site.world), 1).getFirst());
+          site.client.deleteBranch("wet");
+          site.world.sleep(5000);
+          assertThat(new Names(site).undelete("wet")).isNull();
+
+          assertThat(load.begin("").getPhase()).isEqualTo(Phase.UNDONE);
+          assertThat(site.digest("wet")).isEqualTo(empty);
+          site.populate("wet", "p", 3);
+        });
+  }
+
+  @Test
   void neverTakesABranchThatIsWrittenAsItOpens() {
     play(
         10,
