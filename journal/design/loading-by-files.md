@@ -1,7 +1,7 @@
 # Loading by files
 
-**Not released.** The code is on the branch `keep/load`, at commit 3d6427bc. It works from end to end for imports and for the benchmark's loader. It misses its targets,
-and [what it lacks](#what-it-lacks) must be done first.
+Imports into an empty branch and the benchmark's loader use it. Restores and first mirrors [do not](#what-stands-in-the-way). A first version was left out of the product with a list of 20 gaps;
+it is commit 3d6427bc, and [what a second look found](#what-the-second-look-found) says what was wrong with it.
 
 ## The problem
 
@@ -16,27 +16,49 @@ A *load* fills a branch that holds nothing but root, in the branch's own layer a
 
 | Step | Who | What happens |
 | --- | --- | --- |
-| Spool | `LoadSpool`, in the client | Deals rows into 1,024 ranges of hashes, a link once for each end. It sorts nothing, and holds 64 KiB of each range. Full blocks go to a temporary file, compressed |
-| Open | `LoadDriver`, on the catalog's leader | Asks whether the layer is empty, holds it on every shard, and chooses the stamp as a large merge does. Each leader then looks again. From here on the layer takes no commits and is read only below the stamp |
-| Add | `RunEncoder` and `RunSender`, on any gateway | Turns up to 16 MiB of rows into sorted records, with content compressed once, and sends each node one call for all its replicas |
-| Store | `Deposits`, on each node | Writes them as one [parcel](content-packs.md), adopts it at once, and marks each run as stored. The rows are in the store, above every stamp that may be read |
+| Spool | `LoadSpool`, in the client | Deals rows into 1,024 ranges of hashes, a link once for each end. It sorts nothing, and holds 64 KiB of each range. Each full block names the one before it, so no index grows. Blocks beyond an eighth of the heap go to a temporary file, compressed |
+| Open | `LoadDriver`, on the catalog's leader | Asks whether the layer is empty, holds it on every shard, and chooses the stamp as a large merge does. Each leader looks again before it logs the opening. From here on the layer takes no commits and is read only below the stamp |
+| Add | `RunEncoder` and `RunSender`, on any gateway | Turns up to 16 MiB of rows into sorted records, with content compressed once, and offers them to the replicas' nodes |
+| Store | `Deposits`, on each node | Fetches four offers at a time, writes each as one [parcel](content-packs.md), adopts it at once, and marks its runs as stored. The rows are in the store, above every stamp that may be read |
 | Name | The shard's leader | Once a majority has a run on disk, logs its id and range. That is all that the log carries |
 | Seal | `LoadService` | Each voter fetches the named runs that it lacks (`RunRepair`). Once the leader and a majority have all, it logs the seal. Each voter then scans its records, and their digests must agree |
 | Decide | `LoadDriver` | The counts must be the client's, each link's ends must have headers, and the hashes of outgoing and incoming links must cancel out. One change of the catalog commits |
-| Show, or undo | Each shard | Lifts the hold, journals one commit of unlisted keys, and drops its caches and lists. Or it clears the range, but for root's earlier versions |
+| Show, or undo | Each shard | Lifts the hold, journals one commit of unlisted keys, and drops its caches and lists. Or it clears all but root's own records |
 
-Four rules carry the safety, and none rests on a timer.
+Six rules carry the safety, and none rests on a timer.
 
-- **Rows enter a store only while the replica there has the load open.** A replica closes before it applies a seal, an undoing, a split or a deletion, and before a snapshot replaces it.
-  Closing blocks the lane only if that shard's rows are being adopted just then. So a late call cannot bring rows back after an undoing.
-- **A run's mark is written after its rows, and lies in the shard's own state.** A snapshot copies both, and a split gives the marks to both halves. Each run has its own id,
-  since with one id for a whole call a child would have inherited the mark of its parent's piece.
-- **Lacking a run is harmless until the seal, and fatal to the replica at the seal.** It erases its state, keeps its log and votes, and fetches a snapshot, as after damage.
-  That path existed only at a node's start, and now also runs live (`Applier.hasLostState`). The seal names the number of runs, so it does nothing if one more has come.
-- **An undoing erases only if the catalog has recorded that every shard was empty.** A commit can slip in between the first look and the hold, and must survive the refusal.
+- **Rows enter a store only while the replica there has the load open.** A replica closes before it applies a seal, an undoing, a split or a deletion, and before a snapshot replaces it. So a late call cannot bring rows back.
+- **A run's mark is written after its rows, and lies in the shard's own state.** A snapshot copies both, and a split gives the marks to both halves.
+- **A replica that lacks a run stops in front of the seal** (`StateMachine.canApply`). It keeps its state, its log and its vote, and fetches a snapshot from beyond that entry. Only a revival applies the entry regardless.
+- **Only a shard that was found empty under the hold is opened, and only an open one is erased.** A commit that slips in before the hold so survives the refusal. A large merge and a load refuse each other's hold.
+- **A shard that has shown a load overrules the catalog.** Every undoing first asks all shards. If one has shown it, the others are told to, and one that cannot quarantines the branch. A shard that has never heard of it is found by `TornCommits`, like one that lacks a large merge.
+- **A leader reports a hold that the catalog does not have** (`StrayLoads`), and the driver ends it by the rule above. So no revival or rollback leaves a branch held.
 
-Clients only change the load's row in the catalog and wait, so fifty parts cause one round over the shards, not fifty. A load that hears nothing for 30 minutes is undone.
-A slow node holds nobody up: calls return with the majority, a node with eight calls unanswered is left out, and it fetches what it missed at the seal.
+Clients only change the load's row in the catalog and wait, so 600 parts cause one round over the shards. A round keeps its answers when a split interrupts it.
+A majority waits 5 s for the third replica, once; a node that has missed that is not awaited until it has stored something.
+
+**Resuming.** A part sends its ranges in up to 64 slices, and marks each in the ledger. Which rows a slice has depends only on the rows, so a part that comes back reads its files again and skips what it has sent.
+Parts that wait keep the load open. A load that hears nothing for 30 minutes is undone, and the parts then begin another. A whole import starts over, since its plan needs a strong read of the branch.
+
+**What the hold costs.** Strong reads, forks, merges and syncs of the branch wait. A backup takes it as it was below the stamp, unless it is the only branch in the backup. The shards' safe stamp stands still, and with it the cluster's horizon, so nothing is pruned and nothing needs a pin.
+
+## What the second look found
+
+The first version's tests had never failed, and its list of gaps did not have the first three of these. They were found by reading.
+
+| Fault | Now | Test |
+| --- | --- | --- |
+| Caches were dropped only if the shard's highest stamp of a load rose. Of two loads on one shard, the one that opened first and ended last left stale rows and index lists | Dropped whenever a load ends | `twoLoadsOnOneShardEndInTheOtherOrder` |
+| A load refused a merge's hold, but a merge did not refuse a load's. Only the merge's own reads kept its pieces from being erased by an undoing | The leader refuses it | `largeMergeAndLoadNeverBothWrite` |
+| A catalog that was put back to the check would undo the sealed shards and leave those that had shown the load: half a load, with no sign | The fifth rule | `LoadRecoveryTest` |
+| A replica that lacked a run erased its whole state, with the shard's other branches | The third rule | `replicaThatLacksRowsKeeps…` |
+| After a load longer than retention, unlinked entities were collected at once | `Branch.loaded_at` makes them young. It counts by the swept branch's retention: by that of the loaded one, the benchmark's long retention on `main` would have stopped all sweeps of its forks | `loadThatOutlastsRetention…`, which fails without it |
+| Rows were pushed, so any number of gateways could fill a node's heap, and overtaken calls were in no account | Nodes fetch; an offer ends with its call | Real processes in 512 MiB |
+| The client listed every block, a thousandth of the input | Blocks are chained | `LoadSpoolTest` |
+| An undoing scanned root's position on the lane | Three ranges are cleared | `badRowIsNamed…` |
+| A cell with two ends lost the advice `--split-ends` | The parts look for the cell's ids in their files | `PartsLikeWholeTest` |
+
+One bug was planted by accident. The simulation's wrapper of state machines did not pass `canApply` on, so replicas applied seals without their rows. Three tests failed on it, one on every seed.
 
 ## Options that were not taken
 
@@ -45,94 +67,60 @@ These were reasoned about, not built.
 | Option | Why not |
 | --- | --- |
 | A hidden layer that takes the branch's name at the end, as a restore does | It needs no hold, which is its great merit. But the branch gets a new id and new shards: `main`'s 4,096 would idle, and handles, tags and forks would have to follow as after a rebase |
-| Adopt the parcel when its entry is applied | A parcel is adopted whole, so it would be one for each shard and call. Each costs two flushes and a tier. Applying would also have to wait for a worker |
-| Make a missing run fatal at once | A node that is one call behind would need a snapshot. Worse, the majority that has the rows need not be the one that has the entry, and after a rolling restart no replica has all |
-| Wait for all voters | Needs no change to the log, but one dead node of three stops the load, and an old disk still needs the fatal path |
-| Use the large merge's `LayerHold` | A merge with a higher epoch replaces the hold, which would show half a load. The two holds are separate, and a load refuses a layer that a merge holds |
+| Choose the stamp at the end | Stamps are in the keys. It needs a tier that overrides them, like Pebble's synthetic suffix. **This is the way to be rid of the long hold** |
+| Serve reads above the stamp as empty until the end | A fork or a sync at such a stamp would later take the load for something that it has seen |
+| Let syncs take the branch below the stamp, as backups do | An export's `--since` is one stamp for all its branches, and would skip the load |
+| Adopt the parcel when its entry is applied | A parcel is adopted whole, so it would be one for each shard and call. Each costs two flushes and a tier |
+| Make a missing run stop a replica at once | The majority that has the rows need not be the one that has the entry, and after a rolling restart no replica has all |
+| Charge arriving rows to the heap's budget | A node is a gateway too, and its calls would hold the memory that they wait for |
 | Shuffle to the leaders, which spill and sort | The spill must be replicated or sent again, and content is written twice on the nodes |
 | No spool in the client | 64 MiB of unordered rows are 16 KiB for each of 4,096 shards, and an entry for each |
-| Choose the stamp at the end | Stamps are in the keys. It needs a tier that overrides them, like Pebble's synthetic suffix. **This is the way to be rid of the long hold** |
 
 ## Figures
 
-Three fresh nodes on ten cores of a busy machine, mostly beside a second such run. **Each figure is one run.** Core-seconds and writes are those of nodes and commands, with the compilers.
-The loader's include the benchmark's own short mix and checks, which passed. Large is 200,000 entities of 7.5 KB, half zeros. Small is 500,000 of 300 B. Each has three links, and a record is an entity or a link.
+Three fresh nodes and the commands on ten cores with priority, on a busy machine. **Each figure is one run.** Core-seconds and writes are those of nodes and commands, with their compilers, until the nodes are idle again.
 
-"Before" is the same program at commit adb76b52, on another day and before content had packs. So the differences are not those of this change alone, and the two commits have not been timed in turn.
+The benchmark's loader, with 400,000 entities of 7.5 KB and three links each, half zeros. The two builds differ only in the loader, and ran in turn. The figures include a short mix and its checks.
 
-| Way | Shards | Large: core-s a GB | GB written a GB | Small: core-s a million records | GB written a million |
-| --- | --- | --- | --- | --- | --- |
-| The benchmark's loader | 256 | 115 → **75** | 6.0 → **2.0** | 95 → **52** | 1.8 → **0.43** |
-| | 4,096 | 187 → **137** | 6.6 → **2.2** | 133 → **88** | 2.0 → **0.51** |
-| `import` in 2 parts | 256 | 187 → **101** | 7.0 → **2.6** | 168 → **77** | 2.5 → **1.2** |
-| | 4,096 | 640 → **167** | 8.3 → **2.8** | not run | not run |
-| `import`, before tables were moved | 256 | not run | not run | 170 → **97** | 2.8 → **1.8** |
-| Target | both | 45 | 2.2 | 35 | |
+| Shards | Seconds, commits → files | Core-seconds a GB | GB written a GB |
+| --- | --- | --- | --- |
+| 256 | 27.8 → **19.6** | 85 → **55** | 4.2 → **2.0** |
+| 4,096 | 43.2 → **33.5** | 126 → **103** | 4.5 → **2.2** |
 
-So the loader meets the target for writes, and every target for processor time is missed, by 1.5 to 3.7 times. The logs took 11 to 14 MB on 256 shards, and 78 to 118 MB on 4,096.
+`import` of 200,000 such entities from JSON Lines. "Before" is commit adb76b52 on another day, before content had packs, so the difference is not this change's alone.
 
-Where the core-seconds went, for the large graph in two parts:
+| Way | Shards | Core-seconds a GB | GB written a GB |
+| --- | --- | --- | --- |
+| In 2 parts | 256 | 187 → **111** | 7.0 → **2.2** |
+| | 4,096, under a profiler | 640 → **176** | 8.3 → **2.4** |
+| Whole | 256 | **112** | **4.5** |
+| Target | both | 45 | 2.2 |
 
-| | 256 shards | 4,096 |
-| --- | --- | --- |
-| The two commands | 65 | 64 |
-| The nodes' compilers, and threads that ended during the run | 23 + 16 | 44 + 32 |
-| Lanes | 20 | 63 |
-| Workers: encoding, writing and scanning | 17 | 25 |
-| Garbage collection, merges and the rest | 10 | 23 |
+So the target for writes is about met, except by a whole import, whose staging and plan write 2.5 GB a GB. **Every target for processor time is missed.** The first version measured 52 to 97 core-seconds for a million small records, against 35; that was not taken again.
+
+**Where it goes.** At this size most is fixed cost. On one of three nodes with 4,096 shards, a profile had 68 core-seconds: 29 in the compilers, 7 in garbage collection, and 22 on lanes, largely for placement's rounds, heartbeats and reports of 4,096 replicas.
+Encoding, storing and tallying the rows took 6.4, and merges 0.8. The two commands had 64: 22 in the compilers, 11 for the survey of types, 13 for the second reading with its checks and the spool, and 2 for sending. Jackson's scan of strings is 12 of those 24.
+From the loader's runs, 1.5 GB more cost less than the first 1.5 did (75 a GB then, 55 on average now), which suggests about 35 a GB at the margin. That is a reckoning from two builds, not a measurement.
 
 **Moving tables, by itself.** Each call arrives as a tier, and merges rewrote them although they overlapped nothing. Now a piece of a 32nd of a table or more moves down as it is, if no other tier has a key in its range.
-For the loader's small graph on 256 shards the merges' writes fell from 1,327 MB to under 1, and all writes from 2,186 MB to 861. Two parts overlap, and fell only from 1,518 to 1,136.
-The large graph's pieces are too small to move, so its 180 MB of tables still cost 500 MB of merges.
+For 500,000 small entities on 256 shards the merges' writes fell from 1,327 MB to under 1. The large graph's pieces are too small to move, so its 320 MB of tables still cost 1,060 MB of merges.
 
-**A wrong guess:** that the nodes' work on rows would decide the result. It is a ninth of it. At this size the fresh processes' compilers and the import's own reading cost far more.
+**Keeping the first blocks in memory, by itself,** took the parts' own writes from 0.5 GB a GB to 0.15 at this size. At terabytes it gains nothing, and parts write 2.6.
+
+**A wrong guess:** that the nodes' work on rows would decide the result. It is a tenth of it.
 
 ## Tests
 
-| Test | What it checks | Seen |
-| --- | --- | --- |
-| `LoadByFilesTest.givesWhatACommitGives` | Digest, graph, an index's answer, the log, a later merge, collection and a restore, against a twin that got one commit | 104 seeds pass |
-| `outlastsFaultsAtAnyStep` | Up to six of: a crash, a power cut of one node or all, a pause, a full disk, a split, a move. A reader sees all or nothing, and the replicas agree | 152 seeds pass |
-| Four more | Each replica misses other rows; a node misses the whole load; a bad row leaves nothing in any store; a commit races the hold | 43 to 50 seeds pass |
-| Two more | An abandoned load is undone; an unfinished upgrade is refused | 1 seed |
-| `TieredRecordsTest` | Tables move, and the store still matches its model | Passes |
-| Real processes, once | 16,000 entities. A whole import was killed while it sent, and run again. One node of three and one of two parts were killed while they sent, and the part was run again | Both gave the digest of an import by 0.5.0's command |
-| `PartsTest`, `InterruptedPartsTest` | As before | Each case passed when last run. One was changed: a part whose file is rewritten now leaves only root behind, where it left an entity too |
-| `PartsLikeWholeTest` | As before | **`aCellWithTwoEndsIsRefused` fails** (item 14), and 7 pass. The random tables were not run to their end |
+SEEDS
 
-A third of the seeds use real stores. No bug was planted to prove the new tests, and none of them has failed yet. The older tests of parts found four faults, which are fixed:
-a collector's pass failed on the held branch, a rewritten file was noticed only after the hold had begun, a message had changed, and a branch that was reset after the import went unnoticed.
+## What stands in the way
 
-## What it lacks
-
-**Before it can be released**
-
-1. **The hold lasts for the whole sending.** Meanwhile strong reads, digests, forks, syncs and backups of the branch are refused with "the branch is being loaded". Weak reads see the empty branch.
-   The shards' safe stamp for all layers stands still too. What that does to marks, pruning and backups of other branches is untested, except that one pass ends. A stopped import holds the branch for 30 minutes, and no command undoes it or shows it in `status`.
-2. **Nothing pins the stamp below the load's.** A load that lasts longer than retention may make weak reads expire, and its entities are old when they appear.
-3. **Revivals, old disks and eras** are untested. `TornCommits` does not know loads, so a revived shard that missed the seal may keep its hold, or show nothing while the others show all.
-4. **Giving up a state erases the whole replica**, with the shard's other layers, until its snapshot comes. `status` does not report that. After a restart the replica may refill from a state before the seal, and give up again.
-5. **Rows of a call that was never named** may stay on a voter that is down at the seal. They differ from the others' only if a client sends different rows under one job. Voters that answer are compared.
-6. **A node's memory for arriving rows is not charged** to the heap's budget. The gateway's is, except for calls that the majority has overtaken. No test bounds either, or the client's.
-7. **Undoing reads root's position on the lane**, which is long if root has millions of links. A late hold could also reach a layer whose id has been used again.
-8. **An independent test under faults on real processes**, a rolling upgrade from 0.4.1 and 0.5.0, and loads in the campaign's random workloads. The upgrade's fallback is tested only by the version in the catalog.
-9. **The manual, the changelog and the Python stubs** (`loads.proto`) are not written. `docs/guide/import.md` describes commits. The whole suite has not run.
-
-**Of the plan**
-
-10. **Restores and first mirrors still use `LayerWriter.put`.** They can use `RunSender` and the seal as they are, on their hidden layer. `LoadScans` and the undoing tell a load's rows by one stamp, and would have to take all versions. The receipts must wait for the seal.
-11. **Nothing is deleted.** `FileLoader`, the benchmark's commits and `LongRetention` remain for upgrades and for the cases below.
-12. **Imports that still commit:** a whole one of under 50,000 rows, or one that keeps an existing entity; parts with lone ends, or that skip a link; a branch with a past; and any load that was undone for lost rows or silence.
-    Root's own row and the links that attach heads are separate commits after the load.
-13. **Resuming is coarse.** A part that has sent everything sends nothing again, but one that was stopped sends all its rows again, and the first copy of their content stays until it is repacked. A whole import starts over.
-14. **A row that two parts both have** is refused by the count alone, without its file and line. Repeats within one call, and missing ends, are named.
-    But a cell with two ends no longer gets the advice `--split-ends`, since `JoinedEnds` looks for them on the branch, which is empty again.
-15. **A slow generator still holds up the benchmark's load**, since ranges are dealt out in advance. Sending a range twice is harmless, so the idle ones could take them over. Nothing ran on more than three nodes, except in the simulation.
-
-**Speed**
-
-16. **The import's reading** is two fifths of the cost on 256 shards. In a profile of one part with small rows, the survey of types is 15% of the command, the second parse with its checks 25%, the spool 11% and the compiler 23%. A whole import also stages and plans: 90 core-seconds against 58.
-17. **The spool** writes 0.5 GB a GB, which alone breaks the target for writes. Small inputs could stay in memory, and content could be packed once in the client.
-18. **4,096 shards cost about 100 core-seconds more**, for either graph. Each shard logs the hold, the barrier, the opening, the seal and the showing, and a run for each part. Idle lanes and compilers are in that figure too. It has not been profiled.
-19. **Opening and ending each wait up to a second** for the driver's round. The gateway that changes the row could start the driver.
-20. **Measure ten times the size, on warm nodes and a quiet machine.** The compilers' cost and that of the shards are fixed, so these figures overstate what terabytes would cost, by an amount that is not known.
+1. **Restores and first mirrors still write through the log.** The load's protocol does not fit them as it is. A mirror's run reads hubs' records back for their hashes while chunks still arrive, so every replica must be whole after each chunk, not only at a seal.
+   And a chunk's receipt vouches for it across restarts and rollbacks, where a load is judged once. A likelier design sends a chunk by parcel only if all replicas take it, and else by the log. `canApply` would then cover old disks and new members. Chunks would have to be joined, since a parcel costs two flushes.
+2. **So nothing is deleted.** Imports still commit if they have under 50,000 rows, keep an existing entity, have lone ends, skip a link, lack scratch space, or go to a branch with a past.
+3. **A row that two parts both have** is refused by the count alone, without its file and line, as it was by commits. Repeats within one call, and missing ends, are named.
+4. **Rows of a call that was never named** may stay on a voter that is down at the seal. They differ from the others' only if a client sends different rows under one job, which the import's checksums rule out. Voters that answer are compared.
+5. **A call that is sent again stores its content again**, until that pack is repacked.
+6. **Nothing slows a load if merges fall behind.** The largest run had 3 GB.
+7. **The survey reads JSON Lines a second time**, though an export needs none.
+8. **The campaign's random workloads have no loads**, since their branches are never empty.
