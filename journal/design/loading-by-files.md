@@ -87,6 +87,10 @@ The benchmark's loader, with 400,000 entities of 7.5 KB and three links each, ha
 | 256 | 27.8 → **19.6** | 85 → **55** | 4.2 → **2.0** |
 | 4,096 | 43.2 → **33.5** | 126 → **103** | 4.5 → **2.2** |
 
+**Across machines,** a tenth of the whole test loaded 30 GB into 100 nodes on 20 machines in **68 s**, where commits had taken 101 and 82 s on earlier days. No replica missed a row.
+For the first 12 s the generators only listed their rows. After that they sent 650 MB/s with 32 calls under way, while the hosts used 38 of 80 cores and the generators 1.2 of 4, so the calls' latency was the limit.
+The loader now has up to 14 calls a generator at that size, and lists its next rows meanwhile. Neither change has been timed.
+
 `import` of 200,000 such entities from JSON Lines. "Before" is commit adb76b52 on another day, before content had packs, so the difference is not this change's alone.
 
 | Way | Shards | Core-seconds a GB | GB written a GB |

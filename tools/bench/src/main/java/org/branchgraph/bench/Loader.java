@@ -1,5 +1,7 @@
 package org.branchgraph.bench;
 
+import java.util.function.LongFunction;
+import java.util.concurrent.CompletableFuture;
 import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -58,7 +60,7 @@ final class Loader {
   /** Commits to a few hubs that the whole team has under way. More would only queue there. */
   private static final int HUB_WIDTH = 16;
 
-  /** Bounds the memory, at 8 bytes for each. Each round goes through the whole basin once more. */
+  /** Bounds the memory, at 8 bytes for each of two rounds. Each round goes through the whole basin once more. */
   private static final long ROUND_ITEMS = 32_000_000;
 
   /** Each of them keeps all of the pool's items in memory. */
@@ -77,7 +79,9 @@ final class Loader {
 
   private static final int RUN_BYTES = 12 << 20;
   private static final int RUN_ROWS = 100_000;
-  private static final int RUNS_AT_ONCE = 8;
+  private static final int RUNS_AT_ONCE_MIN = 8;
+  private static final int RUNS_AT_ONCE_MAX = 16;
+  private static final int RUNS_PER_CLIENT = 2;
 
   /** Lists the things to write for one entity, each as a number and with its place in the order. */
   private interface Items {
@@ -180,7 +184,7 @@ final class Loader {
         "rows",
         rows,
         perRun,
-        RUNS_AT_ONCE,
+        Math.clamp(RUNS_PER_CLIENT * branches.size(), RUNS_AT_ONCE_MIN, RUNS_AT_ONCE_MAX),
         this::listRows,
         (branch, items) -> links.addAndGet(send(load.apply(branch), items)));
     progress.accept("  This process has sent its rows");
@@ -281,8 +285,15 @@ final class Loader {
     int group = team.part() % groups;
     long pools = groups * Math.ceilDiv(count, groups * ROUND_ITEMS);
     var sent = new AtomicInteger();
+    LongFunction<CompletableFuture<List<LongList>>> gathering =
+        pool ->
+            CompletableFuture.supplyAsync(
+                () -> pool < pools ? gather(items, bits, pool, pools) : List.of());
+    CompletableFuture<List<LongList>> next = gathering.apply(group);
     for (long pool = group; pool < pools; pool += groups) {
-      List<LongList> ranges = new ArrayList<>(gather(items, bits, pool, pools));
+      List<LongList> ranges = new ArrayList<>(next.join());
+      // Beside the sending, which leaves most of the processors idle.
+      next = gathering.apply(pool + groups);
       // Neighbours have their shards in common, and would queue there.
       Collections.shuffle(ranges, new SplittableRandom(pool));
       List<List<LongList>> turns =
