@@ -115,7 +115,20 @@ For 500,000 small entities on 256 shards the merges' writes fell from 1,327 MB t
 
 ## Tests
 
-SEEDS
+A third of the seeds of `LoadByFilesTest` use real stores. Most compare the digest, the graph and all replicas with a twin that got one commit.
+
+| Test | What it does | Seeds that pass |
+| --- | --- | --- |
+| `outlastsFaultsAtAnyStep` | Up to six of: a crash, a power cut of one node or all, a pause, a full disk, a split, a move. A reader sees all or nothing | 200 |
+| `refusedLoadLeavesNothingWhateverFails` | The same with a link to nothing. No store keeps a row | 200 |
+| Three more | A disk is lost midway; a commit races the hold; a large merge does | 200 each |
+| `LoadRecoveryTest` | Nodes are put back to different moments of a load; a survivor that missed part of it is revived. The branch has all, nothing or a quarantine, and takes commits again | 200 each |
+| `badRowIsNamedAndLeavesNothing` | A missing end, or a repeated id | 100 |
+| The rest | Index answers, the log, a later merge, collection and a restore; replicas that each miss rows; backups and syncs meanwhile; a deleted branch | 20 |
+| `ImportByFilesTest` | A real node: a whole import is stopped and run again; parts begin anew after `--abandon` | |
+
+On real processes, once each, with nodes in 512 MiB and commands in 384: five imports of 450 MB lost a node or its disk while they sent. All gave the digest of 0.5.0's import, and `check` found nothing; in three a replica stopped at the seal and took a snapshot.
+A sixth timed out before it had opened a load, on a starved machine. Three generators loaded eight nodes that were stopped in turn for up to 2.5 s.
 
 ## What stands in the way
 
