@@ -1,7 +1,5 @@
 package org.branchgraph.bench;
 
-import java.util.function.LongFunction;
-import java.util.concurrent.CompletableFuture;
 import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -10,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -17,6 +16,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.LongFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -60,7 +60,10 @@ final class Loader {
   /** Commits to a few hubs that the whole team has under way. More would only queue there. */
   private static final int HUB_WIDTH = 16;
 
-  /** Bounds the memory, at 8 bytes for each of two rounds. Each round goes through the whole basin once more. */
+  /**
+   * Bounds the memory, at 8 bytes for each of two rounds. Each round goes through the whole basin
+   * once more.
+   */
   private static final long ROUND_ITEMS = 32_000_000;
 
   /** Each of them keeps all of the pool's items in memory. */
