@@ -96,3 +96,5 @@ Without the last two changes it took 92 s.
 Across machines it was slower: in a tenth, before those two changes, 89 of 100 nodes met the limit, having run 6,000 to 52,000 transactions. So the time is now dealt out.
 Nodes that hold forks or images get 60 s, and the others, over half, stop after 30 and leave them the machine. By arithmetic the former then get as much processor time as in 90 s before.
 The price is that nodes which only hold `main` compile more in the night. Between the two full runs, cold against prepared, those took 0.079 and 0.068 of a core. This division has not been timed.
+
+**A wrong guess:** most hosts of that tenth were busy just before the night, and I blamed the compilers' queues. With five nodes on three cores, those were empty within 2 s of the traffic's end. A collection pass had begun 4 s before the night.

@@ -55,3 +55,8 @@ On a shared cluster a study now also ends at a merge 15 s after the run's time. 
 
 The script waited 60 s for a mark, while one pass swept for 256 s. It now waits from the 20th second to the end of the night. An earlier kill would have the verdict excuse the cold start.
 A sweep that lasts the whole night still leaves no mark to strike.
+
+## In a tenth across machines
+
+With all of this, four generators took 167 µs a commit against 252 in the full run, and used about half of their machines from the first second. One operation in 10,000 was refused in that second, and none in the next nine.
+The worker died in a mark, and `torture` judged 26 s after its time. Five of its studies were left at a merge, and the one merge of `main` that ended took a minute, which the partition overlapped.
