@@ -63,3 +63,4 @@
 | [controller-on-the-late-machine](controller-on-the-late-machine.md) | A late machine kept its leaders if the placement controller was on it |
 | [image-stays-broken-after-a-partition](image-stays-broken-after-a-partition.md) | An image stayed broken for a minute after a partition, and seven keepers scanned `main` |
 | [passing-forks-drive-out-the-image](passing-forks-drive-out-the-image.md) | Passing forks drove the image off every node |
+| [failed-move-drops-a-part](failed-move-drops-a-part.md) | A move that failed took a part of an image with it |

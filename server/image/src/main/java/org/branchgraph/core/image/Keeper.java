@@ -270,7 +270,7 @@ final class Keeper {
     missedSinceWhole = image == null || image.missingParts() == 0 ? 0 : missedSinceWhole + lacking;
     calls += demand.getCallsList().stream().mapToLong(each -> each).sum();
     if (image != null) {
-      image.noteTimes(demand);
+      image.laggards().note(demand);
     }
     outside += demand.getOutside();
     rounds += demand.getRounds();
@@ -546,7 +546,7 @@ final class Keeper {
 
   private void watch(KeptImage built) {
     for (; built.equals(image); lane.sleep(WATCH_MILLIS)) {
-      built.judgeHolders();
+      built.laggards().endPeriod();
       if (!ImagedLayers.isCurrent(base.catalog(), base.subject)
           || (idle.passed() && !servesManyForks(built))) {
         discard();

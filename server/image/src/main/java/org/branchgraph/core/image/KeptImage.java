@@ -1,7 +1,6 @@
 package org.branchgraph.core.image;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
@@ -146,13 +145,19 @@ final class KeptImage {
       isSlow = false;
     }
 
-    void releaseFormer() {
-      if (!former.isEmpty()) {
-        String old = former;
+    /** Returns false if the move has failed. A late holder is then better than none. */
+    boolean endMove() {
+      String old = former;
+      former = "";
+      if (!old.isEmpty() && !sealed && !released) {
+        holder = old;
+        sealed = true;
+        return false;
+      } else if (!old.isEmpty() && !old.equals(holder)) {
         // Gateways hear of the new holder only with their next reports.
         lane.schedule(HAND_OVER_MILLIS, () -> holders.send(old, ImageCalls.RELEASE, name));
       }
-      former = "";
+      return true;
     }
 
     void sendMarks(int window) {
@@ -200,6 +205,9 @@ final class KeptImage {
           // All nodes may be calling it. If it is lost, they say so.
           holders.send(holder, ImageCalls.RENEW, name);
         }
+        if (!former.isEmpty()) {
+          holders.send(former, ImageCalls.RENEW, name);
+        }
         takeBackIfReturned();
       }
       releaseAbsent();
@@ -223,14 +231,9 @@ final class KeptImage {
 
   private final List<KeptPart> parts;
   private final KeptRoster roster;
+  private final Laggards laggards;
   private boolean released;
-  private CallTimes times;
   private Deadline nextMove;
-
-  /** The parts that lagged in the last period, and those that did in the one before as well. */
-  private Set<Integer> suspects = Set.of();
-
-  private Set<Integer> laggards = Set.of();
 
   /** Parts were moved off these. */
   private final Set<String> shunnedHosts = new HashSet<>();
@@ -250,7 +253,7 @@ final class KeptImage {
             .setDepthFirst(cut.listsPerPart() > 0)
             .addWindows(StampWindow.newBuilder().setFrom(stamp).setUntil(stamp));
     parts = IntStream.range(0, cut.parts()).mapToObj(KeptPart::new).toList();
-    times = new CallTimes(shape.getImage(), parts.size());
+    laggards = new Laggards(shape.getImage(), parts.size());
     parts.forEach(part -> lane.start(part::renewUntilReleased));
   }
 
@@ -349,16 +352,8 @@ final class KeptImage {
     return shunnedHosts.contains(base.hostOf(node));
   }
 
-  void noteTimes(ImageDemand report) {
-    times.addAll(report);
-  }
-
-  /** Ends a period. One pause for garbage collection must not make a holder a laggard. */
-  void judgeHolders() {
-    Set<Integer> lagging = times.laggards();
-    laggards = Sets.intersection(lagging, suspects);
-    suspects = lagging;
-    times = new CallTimes(shape.getImage(), parts.size());
+  Laggards laggards() {
+    return laggards;
   }
 
   /** The moves are limited, lest a far zone or a common overload cause them without end. */
@@ -376,11 +371,10 @@ final class KeptImage {
   void moveLaggards() {
     List<KeptPart> moving = parts.stream().filter(this::isLaggard).toList();
     nextMove = lane.deadline(hasEntities() ? 0 : PAUSE_BETWEEN_RESCANS_MILLIS);
-    laggards = Set.of();
-    suspects = Set.of();
     moving.stream()
         .filter(part -> !part.isSlow)
         .forEach(part -> shunnedHosts.add(base.hostOf(part.holder)));
+    boolean moved = true;
     try {
       for (KeptPart part : moving) {
         String next = reserve(part, candidates().stream().filter(it -> !isShunned(it)).iterator());
@@ -396,9 +390,13 @@ final class KeptImage {
       }
       fill(Effort.GENTLE);
     } finally {
-      moving.forEach(KeptPart::releaseFormer);
-      laggards = Set.of();
-      suspects = Set.of();
+      for (KeptPart part : moving) {
+        moved &= part.endMove();
+      }
+      laggards.forget();
+    }
+    if (!moved) {
+      throw Failure.Kind.UNAVAILABLE.because("a part could not be moved off its late holder");
     }
   }
 

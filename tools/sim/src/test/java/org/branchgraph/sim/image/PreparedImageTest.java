@@ -341,6 +341,35 @@ class PreparedImageTest {
         });
   }
 
+  @Test
+  void aLateHolderServesOnIfItsPartCannotBeMoved() {
+    Seeds.run(
+        2,
+        world -> {
+          River river = River.withRoomForEntities(world, HOUR);
+          SimBranch fork = river.settledFork();
+          awaitImage(river, fork);
+          String late = EntityImageTest.layoutAt(river, river.leaderOf(fork)).getHolders(0);
+          int[] scans = {0};
+          world
+              .network()
+              .tap(
+                  (from, to, frame) -> {
+                    if (Frames.calls(frame, ImageCalls.EXTRACT)) {
+                      scans[0]++;
+                      return DROP;
+                    }
+                    return to.equals(late) && Frames.calls(frame, ImageCalls.READ) ? 10 : 0;
+                  });
+
+          for (long end = world.millis() + 120_000; world.millis() < end; world.sleep(2000)) {
+            assertThat(servedShare(river, fork)).isGreaterThan(0.9);
+          }
+          assertThat(scans[0]).isPositive();
+          requireAllAsStored(river, fork.weak());
+        });
+  }
+
   private static void requireServedAndRight(River river, List<SimBranch> forks) {
     for (SimBranch fork : forks) {
       requireAllAsStored(river, fork.weak());
