@@ -36,7 +36,7 @@ So the levers are how often each path runs cold, and how often another node is w
 
 | Change | What it does | What it gains by itself |
 | --- | --- | --- |
-| **Pipelined requests start once in a beat** (`Beat`) | The lane still reads its clients when the log wakes it, since that code is warm then. But their requests wait for the tick | The leader's lane 10 to 13%, and all lanes and syncs 10 to 14%. Edits are 1 to 2 ms faster, and reads 2 to 3 slower |
+| **Pipelined requests start once in a beat** (`TickQueues`) | The lane still reads its clients when the log wakes it, since that code is warm then. But their requests wait for the tick | The leader's lane 10 to 13%, and all lanes and syncs 10 to 14%. Edits are 1 to 2 ms faster, and reads 2 to 3 slower |
 | **A tick logs its own commits** | A shard with nothing waiting had no timer set, so what a tick read waited a whole beat | 4 to 6%. A blocked caller's edit takes 4.3 ms, not 5.1, for 7 to 16% more packets |
 | **Holders tick every 2 ms for pipelined callers** | Those see no answer before their entry's acknowledgement anyway. A call says so in a new `Urgency` | A real holder came on a core 1,200 times a second, and should need about 700. Not timed: one machine has too few leaders |
 | **A warm follower gets one call in 1,024**, not 256 | Such a call cost it about 700 µs | By that estimate, 1.7 cores. Connections are opened as early as before |

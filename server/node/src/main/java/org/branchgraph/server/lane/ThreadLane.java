@@ -49,7 +49,7 @@ final class ThreadLane implements Lane {
   private final Queue<Runnable> arrivals = new MpscUnboundedArrayQueue<>(1024);
   private final Queue<Runnable> ready = new ArrayDeque<>();
   private final Queue<Runnable> last = new ArrayDeque<>();
-  private final Beat beat = new Beat(ready, last);
+  private final TickQueues ticks = new TickQueues(ready, last);
   private final List<Runnable> preludes = new ArrayList<>();
   private final Timers timers = new Timers();
   private final FailingJobs failingJobs = new FailingJobs();
@@ -151,7 +151,7 @@ final class ThreadLane implements Lane {
   public void onTick(Runnable task) {
     if (pace.holdsRequests()) {
       endWait();
-      beat.onTick(task);
+      ticks.onTick(task);
     } else {
       execute(task);
     }
@@ -160,7 +160,7 @@ final class ThreadLane implements Lane {
   @Override
   public void atEndOfBeat(Runnable task) {
     if (pace.ticksOnBeat()) {
-      beat.atEndOfTick(task);
+      ticks.atEndOfTick(task);
     } else {
       Lane.super.atEndOfBeat(task);
     }
@@ -255,7 +255,7 @@ final class ThreadLane implements Lane {
       long now = nanos();
       long left =
           pace.ticksOnBeat()
-              ? beat.nanosToNext(now)
+              ? ticks.nanosToNext(now)
               : (Math.floorDiv(wokeNanos, period) + 1) * period - now;
       if (left > 0) {
         rest.sleep(left);
@@ -268,8 +268,8 @@ final class ThreadLane implements Lane {
     waiting = ready.isEmpty();
     waitingSince = nanos();
     waitNanos = running ? timers.nanosToNext(waitingSince) : Long.MAX_VALUE;
-    if (running && beat.hasWaiting()) {
-      waitNanos = Math.min(waitNanos, beat.nanosToNext(waitingSince));
+    if (running && ticks.hasWaiting()) {
+      waitNanos = Math.min(waitNanos, ticks.nanosToNext(waitingSince));
     }
     // To Netty, a wait of zero is one without end.
     sockets.run(waitNanos > 0 ? waitNanos : -1);
@@ -300,7 +300,7 @@ final class ThreadLane implements Lane {
     preludes.forEach(Runnable::run);
     long start = nanos();
     timers.moveDue(start, ready);
-    beat.beginTurn(start, pace.ticksOnBeat() ? pace.tickNanos() : 0);
+    ticks.beginTurn(start, pace.ticksOnBeat() ? pace.tickNanos() : 0);
     for (Runnable task = next(); task != null; task = next()) {
       task.run();
       if (nanos() - start > TURN_NANOS) {

@@ -4,11 +4,11 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * Keeps the work that a gathering lane does once in each beat. The lane's first turn in a beat is
+ * Keeps the work that a gathering lane does once in each ticks. The lane's first turn in a beat is
  * its <em>tick</em>, which starts the requests that were held and ends with the log's entries. Its
  * other turns then run little code, and each kind of work meets cold caches only once.
  */
-final class Beat {
+final class TickQueues {
   private final Queue<Runnable> ready;
   private final Queue<Runnable> last;
   private final Queue<Runnable> held = new ArrayDeque<>();
@@ -18,7 +18,7 @@ final class Beat {
   private boolean betweenTicks;
 
   /** Takes the lane's queues: that of its tasks, and that for the end of its turn. */
-  Beat(Queue<Runnable> ready, Queue<Runnable> last) {
+  TickQueues(Queue<Runnable> ready, Queue<Runnable> last) {
     this.ready = ready;
     this.last = last;
   }

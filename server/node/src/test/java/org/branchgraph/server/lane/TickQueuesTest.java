@@ -9,12 +9,12 @@ import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-class BeatTest {
+class TickQueuesTest {
   private static final long PERIOD = 8;
 
   private final Queue<Runnable> ready = new ArrayDeque<>();
   private final Queue<Runnable> last = new ArrayDeque<>();
-  private final Beat beat = new Beat(ready, last);
+  private final TickQueues ticks = new TickQueues(ready, last);
   private final List<String> ran = new ArrayList<>();
   private long now;
   private int unfinished;
@@ -22,33 +22,33 @@ class BeatTest {
   @Test
   void aTickLogsItsOwnRequestsAndOtherTurnsStartNone() {
     turn(0, PERIOD);
-    beat.onTick(request("early"));
+    ticks.onTick(request("early"));
     turn(3, PERIOD);
     assertThat(ran).isEmpty();
-    assertThat(beat.nanosToNext(3)).isEqualTo(5);
+    assertThat(ticks.nanosToNext(3)).isEqualTo(5);
 
-    beat.onTick(request("on the tick"));
+    ticks.onTick(request("on the tick"));
     turn(8, PERIOD);
 
     assertThat(ran).containsExactly("early", "on the tick", "logs early", "logs on the tick");
-    assertThat(beat.hasWaiting()).isFalse();
+    assertThat(ticks.hasWaiting()).isFalse();
   }
 
   @Test
   void aLaneThatHasSleptThroughItsTickHasItAtTheNextEvent() {
     turn(0, PERIOD);
-    beat.onTick(request("late"));
+    ticks.onTick(request("late"));
     turn(21, PERIOD);
 
     assertThat(ran).containsExactly("late", "logs late");
-    assertThat(beat.nanosToNext(21)).isEqualTo(3);
+    assertThat(ticks.nanosToNext(21)).isEqualTo(3);
   }
 
   @Test
   void nothingWaitsOnceTheLaneNoLongerGathers() {
     turn(0, PERIOD);
-    beat.onTick(() -> ran.add("request"));
-    beat.atEndOfTick(() -> ran.add("entry"));
+    ticks.onTick(() -> ran.add("request"));
+    ticks.atEndOfTick(() -> ran.add("entry"));
     turn(1, 0);
 
     assertThat(ran).containsExactly("request", "entry");
@@ -68,17 +68,17 @@ class BeatTest {
             };
         unfinished++;
         if (random.nextBoolean()) {
-          beat.onTick(task);
+          ticks.onTick(task);
         } else {
-          beat.atEndOfTick(task);
+          ticks.atEndOfTick(task);
         }
         do {
-          now += Math.min(random.nextInt(6), ready.isEmpty() ? beat.nanosToNext(now) : 0);
+          now += Math.min(random.nextInt(6), ready.isEmpty() ? ticks.nanosToNext(now) : 0);
           if (random.nextInt(4) == 0) {
-            beat.beginTurn(now, random.nextInt(3) * PERIOD / 2);
+            ticks.beginTurn(now, random.nextInt(3) * PERIOD / 2);
           }
           turn(now, random.nextInt(3) * PERIOD / 2);
-        } while (beat.hasWaiting() && random.nextBoolean());
+        } while (ticks.hasWaiting() && random.nextBoolean());
       }
       turn(now, 0);
       assertThat(unfinished).as("seed %d", seed).isZero();
@@ -88,12 +88,12 @@ class BeatTest {
   private Runnable request(String name) {
     return () -> {
       ran.add(name);
-      beat.atEndOfTick(() -> ran.add("logs " + name));
+      ticks.atEndOfTick(() -> ran.add("logs " + name));
     };
   }
 
   private void turn(long nanos, long period) {
-    beat.beginTurn(nanos, period);
+    ticks.beginTurn(nanos, period);
     while (!ready.isEmpty() || !last.isEmpty()) {
       (ready.isEmpty() ? last : ready).remove().run();
     }
