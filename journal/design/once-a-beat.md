@@ -80,6 +80,12 @@ fb047de4 and 314b0330, three runs each on a quiet machine without delay, for 12 
 
 So a scenario that waits meets its 5 and 3 ms on one machine. The gain in cost lies within the noise there, as the first trial foretold.
 
+### A tenth of the whole test
+
+6e598c44 had these changes and many others, on 100 nodes. In calm seconds the medians were 13, 11 and 28 ms. It ran once, so it shows no change by itself.
+The holder behind the partition was taken back a second after the heal. The run also showed [a part that a failed move dropped](../bugs/overload/failed-move-drops-a-part.md),
+and that the retries for shards without a majority, 6,500 a second, all go to the six nodes that clients were given as their first addresses. That is not changed.
+
 ## What failed, or was not built
 
 | Idea | Finding |

@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * Keeps the work that a gathering lane does once in each ticks. The lane's first turn in a beat is
+ * Keeps the work that a gathering lane does once in each beat. The lane's first turn in a beat is
  * its <em>tick</em>, which starts the requests that were held and ends with the log's entries. Its
  * other turns then run little code, and each kind of work meets cold caches only once.
  */
