@@ -37,7 +37,7 @@ The missing fact was on the other side: a shard did not know that somebody had b
 | **Tell all shards once, before the collector may pass the node over** | Chosen. Shards already store a catalog version below which they serve nobody, for erased forks, and every read and every user's commit is already checked against it. So no request has a new field |
 
 The gateway checks its own row in the very copy of the catalog whose version an attempt carries. The check of flags, the wait for the catalog and the second lease are deleted.
-The price is one log entry on each shard, and that nobody is passed over while some shard has no majority. `DeadNodeTest.shardsTakeNoCommitFromANodeThatHasNotHeardThatItWasGivenUp` lets the node reach the shards but not the catalog.
+The price is one log entry on each shard, and that nobody is passed over while some shard has no majority. `DeadNodeTest.shardsTakeNoCommitFromANodeThatHasNotHeardThatItWasGivenUp` lets the node reach the shards but not the catalog. It passes on 26 seeds, and failed on 3 of 3 with the shards left untold. Four real nodes went on 230 s after a kill, and took the node back.
 
 **What remains.** A node that is retired in its absence is passed over after 150 s of silence and is not fenced; its reads still go by the age of its catalog.
 A node that refuses connections for a few seconds, as in a restart, still defers that pass's garbage.

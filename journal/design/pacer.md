@@ -44,6 +44,19 @@ A run with the JVM's logs had four seconds with a p99 of about 1 s. They began i
 I first left it to the pacer, and 3,000 forks that were erased beside the same load gave p99s of 65, 37 and 103 ms over 50 s, against 29, 20 and 44 before. An erasure returns at once, and costs later reads on other nodes, so the coordinator's pacer probably saw nothing.
 It now also pauses beside clients, for at most 200 branches a second. One such run gave 49, 28 and 91 ms, against 28, 18 and 42, and a longest gap of 285 ms. So erasing misses 50 ms too, and I have not traced why.
 
+## The first second of a mark
+
+In a tenth of the whole test the calm p99s were about 30, 25 and 50 ms, and each pass began with one or two seconds of 300 to 1,200. In that second the mean machine went from 0.55 to 1.5 cores of user time, and the busiest to 2.2, beside about 1 in the kernel.
+A node's scan is only 0.1 to 0.6 core-seconds, but all five nodes of a machine begin together. Each pacer grows to 0.46 cores in half a second, and sees no strain until the machine is full.
+On one machine, sampled five times a second, the compilers took as much again, for the code that the scans had woken. Leaders then found themselves slow, and handed over.
+
+| Option | Verdict |
+| --- | --- |
+| Let every share grow more slowly | It would slow large commits, merges and repairs, which do not start on all nodes at once |
+| Run paced work under `SCHED_IDLE` | On a full machine such a thread could hold up a safepoint for seconds |
+| Have the pacer read the machine's idle time | The better signal, and not built: it needs readings every 50 ms, which count cores that the node may not use |
+| **A ramp for the scans alone** (`ScanRamp`) | Chosen. Beside clients, a lane's scans begin at 0.06 cores, which doubles every 3 s. Half a core-second then takes 4.5 s, which the phase took anyway, since it waits for the workers |
+
 ## It was not what slowed the sweep on 1,000 nodes
 
 That was [commits that never met all their leaders](../bugs/collection/wide-commit-never-meets-all-leaders.md). The pacer does stay at its floor there, since a call to hundreds of shards always counts as slow, which by its prices costs each deletion about 20 s, side by side.

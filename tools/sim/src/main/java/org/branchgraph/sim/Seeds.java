@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class Seeds {
   private static final long HEAP_BYTES_PER_SEED = 256 << 20;
 
+  private static final int TOGETHER = 3;
+
   private static final ForkJoinPool POOL =
       new ForkJoinPool(
           Math.clamp(
@@ -38,7 +40,9 @@ public final class Seeds {
     if (Long.getLong("sim.seed") != null || Integer.getInteger("sim.seeds") != null) {
       run(countMax, script);
     } else {
-      LongStream.rangeClosed(1, countMax).forEach(seed -> World.run(seed, script));
+      for (int from = 1; from <= countMax; from += TOGETHER) {
+        play(from, Math.min(TOGETHER, countMax - from + 1), seed -> World.run(seed, script));
+      }
     }
   }
 
@@ -46,6 +50,10 @@ public final class Seeds {
     Long first = Long.getLong("sim.seed");
     long from = first == null ? 1 : first;
     int count = Integer.getInteger("sim.seeds", first == null ? usualCount : 1);
+    play(from, count, test);
+  }
+
+  private static void play(long from, int count, LongConsumer test) {
     List<AssertionError> failures =
         POOL.submit(
                 () ->

@@ -97,6 +97,11 @@ public final class Pacer {
     return hasClients() ? adjust() : Double.POSITIVE_INFINITY;
   }
 
+  /** The processor time that the calling thread has had. */
+  public long threadNanos() {
+    return threadNanos.getAsLong();
+  }
+
   /** The processor time of all work that was charged. */
   public synchronized long workedNanos() {
     return workedNanos;

@@ -1,5 +1,6 @@
 package org.branchgraph.core.collector.mark;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.branchgraph.core.collector.scan.VersionCursor.ID_OFFSET;
 
@@ -28,6 +29,8 @@ public final class ScanService {
   /** All workers end up waiting for the largest fork, and a longer queue would time out. */
   private static final int SCANS_MAX = 24;
 
+  private static final ScanPage BUSY = ScanPage.newBuilder().setBusy(true).build();
+
   private final Rpc rpc;
   private final Catalog catalog;
   private final Replicas replicas;
@@ -36,7 +39,7 @@ public final class ScanService {
   private final Map<Integer, ScanCache> caches = new HashMap<>();
   private @Nullable Promise<Lineage> lineage;
   private long lineageFor;
-  private MarkAge age;
+  private ScanRamp ramp;
   private int scans;
   private Deadline idle;
 
@@ -47,7 +50,7 @@ public final class ScanService {
     this.store = store;
     this.memory = memory;
     idle = rpc.lane().deadline(0);
-    age = MarkAge.fromNow(rpc.lane());
+    ramp = new ScanRamp(rpc.lane(), rpc.pacer());
   }
 
   public void start() {
@@ -58,7 +61,7 @@ public final class ScanService {
 
   private ScanPage scanUnlessBusy(Replica replica, ScanRequest request) {
     if (scans >= SCANS_MAX) {
-      return ScanPage.newBuilder().setBusy(true).build();
+      return BUSY;
     }
     scans++;
     try {
@@ -79,11 +82,8 @@ public final class ScanService {
     replica.requireHolds(ScanRanges.start(request));
     long end = Math.min(request.getTo(), replica.shard().getTo());
     ShardScan scan = new ShardScan(store, branches, earlier, request, end);
-    ScanPage page =
-        rpc.pacer()
-            .run(
-                rpc.lane(),
-                age.coresMin(),
+    Optional<ScanPage> page =
+        ramp.run(
                 () -> {
                   try (scan) {
                     return scan.page();
@@ -92,7 +92,7 @@ public final class ScanService {
     if (!request.getSample()) {
       cache.keep(scan.reusable());
     }
-    return page;
+    return page.orElse(BUSY);
   }
 
   /** Built once for each mark. */
@@ -101,7 +101,7 @@ public final class ScanService {
     if (lineage == null || plan.getId() != lineageFor) {
       lineage = rpc.lane().offload(() -> Lineage.of(catalogView, plan));
       lineageFor = plan.getId();
-      age = MarkAge.fromNow(rpc.lane());
+      ramp = new ScanRamp(rpc.lane(), rpc.pacer());
     }
     return lineage.await();
   }
