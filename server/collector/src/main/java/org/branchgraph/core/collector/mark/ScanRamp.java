@@ -1,8 +1,8 @@
 package org.branchgraph.core.collector.mark;
 
-import org.branchgraph.core.runtime.Deadline;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Pacer;

@@ -1,6 +1,5 @@
 package org.branchgraph.core.collector.mark;
 
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.branchgraph.core.collector.scan.VersionCursor.ID_OFFSET;
 
@@ -10,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.collector.scan.VersionCursor;
@@ -84,11 +84,11 @@ public final class ScanService {
     ShardScan scan = new ShardScan(store, branches, earlier, request, end);
     Optional<ScanPage> page =
         ramp.run(
-                () -> {
-                  try (scan) {
-                    return scan.page();
-                  }
-                });
+            () -> {
+              try (scan) {
+                return scan.page();
+              }
+            });
     if (!request.getSample()) {
       cache.keep(scan.reusable());
     }
