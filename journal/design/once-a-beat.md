@@ -108,5 +108,5 @@ Together these changes take perhaps 12 of the 103 cores, by estimate. That does 
 - Of the 103, about 31 are what any node costs, on 460 nodes.
 - A beat costs its leader and followers about 2 ms, some of that for its replies' packets: from 125 beats a second to 62, the first trial's sum fell by 125 ms. Twice the forks on a lane would halve most of that, for up to 15 cores, but lanes with over 3,500 commits a second had twice the latency.
 - A miss costs about 150 µs on both sides, and there is one for every two commits, each in a packet of its own, since the image has 45 parts.
-- Some 14,000 reads of the shards a second, beyond `main`'s own, are still unexplained. Each wakes a quiet node.
+- Some 14,000 reads of the shards a second are neither misses nor `main`'s reads of one entity, and each wakes a quiet node. By the workload, most should be those of walks on `main`: eight a second, of 1,000 entities each, which the image only predicts. I have not traced them.
 - A commit and its read run about 55 µs of logic in a warm lane, in which no method has 3%.
