@@ -1,5 +1,7 @@
 package org.branchgraph.cli;
 
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.Selection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.branchgraph.client.Isolation.STRONG;
@@ -81,6 +83,26 @@ class JavaClientTest {
           tx.link("root", "contains", "a");
           tx.link("a", "flows_to", "b", "k", Map.of("km", 2.5));
         });
+  }
+
+  @Test
+  void aLabelledForkIsMergedAsItWasReviewed() {
+    Map<String, String> done = Map.of("state", "done");
+    Branch wet = branch.forkMany(Map.of(branch.name() + "-wet", done)).getFirst();
+    assertThat(db.branches(branch.name() + "*", done)).map(Branch::ref).containsExactly(wet.ref());
+    write(wet, tx -> tx.set("a", Map.of("flow", 2)));
+    write(branch, tx -> tx.set("b", Map.of("depth", 3)));
+    List<String> changed = new ArrayList<>();
+    long reviewed =
+        branch.diffFromBase(
+            wet,
+            Selection.getDefaultInstance(),
+            page -> page.getEntitiesList().forEach(each -> changed.add(each.getId())));
+    assertThat(changed).containsExactly("a");
+
+    write(wet, tx -> tx.set("b", Map.of("depth", 4)));
+    MergeResult merged = wet.mergeInto(branch, reviewed, MergeRequest.getDefaultInstance());
+    assertThat(branch.commit(merged.getStamp()).getMergedFrom()).isEqualTo(wet + "@" + reviewed);
   }
 
   @Test
