@@ -24,7 +24,7 @@ import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
-import org.branchgraph.core.catalog.Labels;
+import org.branchgraph.core.catalog.BranchLabels;
 import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.catalog.Retention;
@@ -126,7 +126,7 @@ public final class BranchApi {
     for (Branch branch : page) {
       BranchInfo info = describe(branch);
       if (request.getWithLabels()) {
-        info = info.toBuilder().putAllLabels(Labels.of(view, branch.getId())).build();
+        info = info.toBuilder().putAllLabels(BranchLabels.of(view, branch.getId())).build();
         bytes += info.getSerializedSize();
       }
       list.addBranches(info);
@@ -140,7 +140,7 @@ public final class BranchApi {
   private LabelSet labels(Caller caller, BranchName request, Deadline deadline) {
     CatalogView view = catalog.refresh(deadline);
     int branch = BranchNames.require(view, request.getName()).getId();
-    return LabelSet.newBuilder().putAllLabels(Labels.of(view, branch)).build();
+    return LabelSet.newBuilder().putAllLabels(BranchLabels.of(view, branch)).build();
   }
 
   private Receipt setLabels(Caller caller, SetLabelsRequest request, Deadline deadline) {
@@ -153,11 +153,11 @@ public final class BranchApi {
             throw INVALID_ARGUMENT.because("a mirror has the labels of its source; set them there");
           }
           caller.requireOwnerOf(branch);
-          change.requireUnchanged(update, Labels.TABLE, Integer.toString(branch.getId()));
-          Map<String, String> labels = new HashMap<>(Labels.of(update, branch.getId()));
+          change.requireUnchanged(update, BranchLabels.TABLE, Integer.toString(branch.getId()));
+          Map<String, String> labels = new HashMap<>(BranchLabels.of(update, branch.getId()));
           request.getRemoveList().forEach(labels::remove);
           labels.putAll(request.getSetMap());
-          Labels.put(update, branch.getId(), labels);
+          BranchLabels.put(update, branch.getId(), labels);
           return Receipt.newBuilder().addBranches(branch.getId());
         });
   }

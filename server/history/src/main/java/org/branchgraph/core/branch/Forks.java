@@ -19,7 +19,7 @@ import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.ClusterVersion;
-import org.branchgraph.core.catalog.Labels;
+import org.branchgraph.core.catalog.BranchLabels;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.catalog.Rebases;
@@ -64,7 +64,7 @@ public record Forks(Catalog catalog, Clock clock, Router router, Views views, Vi
       Catalog.Update update, ForkRequest request, Receipt.Builder forks) {
     for (int i = 0; i < request.getNamesCount(); i++) {
       if (request.getLabelsMap().get(request.getNames(i)) instanceof LabelSet given) {
-        Labels.copy(update, forks.getBranches(i), given.getLabelsMap());
+        BranchLabels.copy(update, forks.getBranches(i), given.getLabelsMap());
       }
     }
     return forks;

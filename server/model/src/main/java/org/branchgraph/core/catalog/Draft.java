@@ -40,7 +40,7 @@ public final class Draft implements Catalog.Update {
   Draft(Edition base) {
     this.base = base;
     writersStored = Suppliers.memoize(() -> base.branches().mapToLong(Draft::extraWriters).sum());
-    labelBytesStored = Suppliers.memoize(() -> bytesAt(Labels.TABLE.path(""), true));
+    labelBytesStored = Suppliers.memoize(() -> bytesAt(BranchLabels.TABLE.path(""), true));
   }
 
   /** The first version of a new cluster's catalog. */
@@ -97,7 +97,7 @@ public final class Draft implements Catalog.Update {
     if (table.equals(CatalogTable.BRANCHES) || table.equals(CatalogTable.PINS)) {
       requireRoom(table.path(key));
     }
-    if (table.equals(Labels.TABLE)) {
+    if (table.equals(BranchLabels.TABLE)) {
       requireRoomForLabels(table.path(key), row);
     }
     if (table.equals(CatalogTable.BRANCHES)) {
@@ -166,7 +166,7 @@ public final class Draft implements Catalog.Update {
       rename(Integer.parseInt(key), "");
     }
     String path = table.path(key);
-    if (table.equals(Labels.TABLE)) {
+    if (table.equals(BranchLabels.TABLE)) {
       labelBytesAdded -= bytesAt(path, false);
     }
     changes.put(path, RowChange.newBuilder().setPath(path).build());

@@ -131,7 +131,7 @@ public final class Rebases {
     }
     Retention.setOwn(update, to.getId(), Retention.own(update, from.getId()));
     Picked.note(update, to.getId(), Picked.until(update, from.getId()));
-    Labels.move(update, from.getId(), to.getId());
+    BranchLabels.move(update, from.getId(), to.getId());
     MergeRules.set(update, to.getId(), MergeRules.of(update, from.getId()));
   }
 

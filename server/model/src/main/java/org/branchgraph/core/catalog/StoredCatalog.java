@@ -102,7 +102,7 @@ final class StoredCatalog {
   }
 
   private static boolean onlyLabels(List<RowChange> changes) {
-    Predicate<RowChange> isLabels = row -> row.getPath().startsWith(Labels.TABLE.path(""));
+    Predicate<RowChange> isLabels = row -> row.getPath().startsWith(BranchLabels.TABLE.path(""));
     Predicate<RowChange> isReceipt = row -> row.getPath().startsWith(ChangeReceipts.TABLE.path(""));
     return changes.stream().anyMatch(isLabels) && changes.stream().allMatch(isLabels.or(isReceipt));
   }

@@ -16,7 +16,7 @@ import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.ListBranchesRequest;
 import org.branchgraph.api.SetLabelsRequest;
-import org.branchgraph.core.catalog.Labels;
+import org.branchgraph.core.catalog.BranchLabels;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.pump.Pump;
@@ -30,7 +30,7 @@ import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
 
 /** Labels against a model, and what they cost other nodes. */
-class LabelsTest {
+class BranchLabelsTest {
   private static final List<String> BRANCHES = List.of("a", "b", "c", "d");
 
   private record Row(String owner, Map<String, String> labels) {}
@@ -223,7 +223,7 @@ class LabelsTest {
           label(site.client, "wet", "state", "done");
           site.client.deleteBranch("wet");
           site.age();
-          assertThat(site.cluster.node(0).gateway().catalog().view().rows(Labels.TABLE, ""))
+          assertThat(site.cluster.node(0).gateway().catalog().view().rows(BranchLabels.TABLE, ""))
               .isEmpty();
         });
   }

@@ -14,7 +14,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.DamagedStretches;
-import org.branchgraph.core.catalog.Labels;
+import org.branchgraph.core.catalog.BranchLabels;
 import org.branchgraph.core.catalog.MergeRules;
 import org.branchgraph.core.catalog.Picked;
 import org.branchgraph.core.catalog.Pins;
@@ -85,7 +85,7 @@ public final class Burials {
             DamagedStretches.forget(update, layer);
             RecordedSweeps.forget(update, layer);
             Picked.forget(update, layer);
-            Labels.forget(update, layer);
+            BranchLabels.forget(update, layer);
             MergeRules.forget(update, layer);
             if (Pins.forgottenUntil(update, layer) != 0) {
               update.remove(Pins.FORGOTTEN, Integer.toString(layer));

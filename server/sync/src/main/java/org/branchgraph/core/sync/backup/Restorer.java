@@ -22,7 +22,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
-import org.branchgraph.core.catalog.Labels;
+import org.branchgraph.core.catalog.BranchLabels;
 import org.branchgraph.core.catalog.MergeRules;
 import org.branchgraph.core.catalog.OldImports;
 import org.branchgraph.core.catalog.Picked;
@@ -159,7 +159,7 @@ public record Restorer(
         rows.add(copy, Ages.confirmedBy(update, now).expireIn(timeToLive(entry, now), branch));
         Retention.setOwn(update, copy.layer(), Math.clamp(entry.getRetention(), 0, now));
         if (entry.getLabelsCount() > 0) {
-          Labels.copy(update, copy.layer(), entry.getLabelsMap());
+          BranchLabels.copy(update, copy.layer(), entry.getLabelsMap());
         }
         MergeRules.set(update, copy.layer(), entry.getRulesList());
         SyncPins.pinRestored(update, copy.layer(), copy.last());

@@ -20,7 +20,7 @@ import org.branchgraph.api.SourceBranch;
 import org.branchgraph.api.UnfinishedRun;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Labels;
+import org.branchgraph.core.catalog.BranchLabels;
 import org.branchgraph.core.catalog.OldImports;
 import org.branchgraph.core.catalog.RevivedMirrors;
 import org.branchgraph.core.cluster.NodeRoster;
@@ -144,6 +144,6 @@ public final class Runs {
     } else if (run.hasDescent() && run.getDescent().getOwnCount() == 0) {
       throw INVALID_ARGUMENT.because("a run's descent must say where its commits were made");
     }
-    Labels.check(run.getLabelsMap());
+    BranchLabels.check(run.getLabelsMap());
   }
 }

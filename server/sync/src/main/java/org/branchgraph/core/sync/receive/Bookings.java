@@ -16,7 +16,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClusterVersion;
-import org.branchgraph.core.catalog.Labels;
+import org.branchgraph.core.catalog.BranchLabels;
 import org.branchgraph.core.catalog.OldImports;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Published;
@@ -251,7 +251,7 @@ public final class Bookings {
       copy.clearBases().addAllBases(run.getBasesList());
       bases.get().add(copy.getOrigin(), run.getBasesList());
       if (ClusterVersion.isInForce(ClusterVersion.SINCE_0_6_0, update)) {
-        Labels.copy(update, held.layer(), run.getLabelsMap());
+        BranchLabels.copy(update, held.layer(), run.getLabelsMap());
       }
     }
     for (Published each : held.branch().getPublishedList()) {

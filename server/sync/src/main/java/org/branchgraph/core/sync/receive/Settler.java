@@ -27,7 +27,7 @@ import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Labels;
+import org.branchgraph.core.catalog.BranchLabels;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.compare.Lookups;
 import org.branchgraph.core.compare.Snapshots;
@@ -294,7 +294,7 @@ public final class Settler {
             .setDirect(true)
             .setImportsKeptFrom(owing.branch().getImportsKeptFrom())
             .addAllBases(owing.copy().getBasesList())
-            .putAllLabels(Labels.of(catalogView, owing.layer()))
+            .putAllLabels(BranchLabels.of(catalogView, owing.layer()))
             .addStops(owing.last());
     if (owing.branch().hasDescent()) {
       run.setDescent(owing.branch().getDescent());

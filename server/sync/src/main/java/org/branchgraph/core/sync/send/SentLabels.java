@@ -11,7 +11,7 @@ import org.branchgraph.api.SyncPlan;
 import org.branchgraph.api.UnfinishedRun;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Labels;
+import org.branchgraph.core.catalog.BranchLabels;
 import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.sync.lineage.Runs;
@@ -53,12 +53,12 @@ record SentLabels(CatalogView before, CatalogView after) {
   private Map<String, String> of(Snapshot goal) {
     Branch branch = Snapshots.branch(after, goal.getBranch());
     if (branch.getMirror() && Snapshots.lastPublished(branch) == goal.getStamp()) {
-      return Labels.of(after, branch.getId());
+      return BranchLabels.of(after, branch.getId());
     }
     // A rebase may have made the branch since.
     return before.branchNamed(branch.getName()) instanceof Branch then
             && Rebases.firstOfLine(then).equals(Rebases.firstOfLine(branch))
-        ? Labels.of(before, then.getId())
+        ? BranchLabels.of(before, then.getId())
         : Map.of();
   }
 }

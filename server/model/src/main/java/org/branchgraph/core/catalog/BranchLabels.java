@@ -14,7 +14,7 @@ import org.branchgraph.core.net.Protos;
  * What users note on branches. No node acts on a label, so a change {@linkplain
  * StoredCatalog#urgentVersion wakes none}, and whoever reads them refreshes its copy first.
  */
-public final class Labels {
+public final class BranchLabels {
   /** Keyed by decimal branch id. A {@link LabelSet}, wrapped so that no node keeps it parsed. */
   public static final CatalogTable<BytesValue> TABLE =
       new CatalogTable<>("labels", BytesValue.parser());
@@ -23,7 +23,7 @@ public final class Labels {
   private static final CharMatcher NOT_IN_NAMES =
       CharMatcher.javaIsoControl().or(CharMatcher.is('='));
 
-  private Labels() {}
+  private BranchLabels() {}
 
   public static Map<String, String> of(CatalogView catalog, int branch) {
     return catalog.get(TABLE, Integer.toString(branch)) instanceof BytesValue row
