@@ -1,7 +1,5 @@
 package org.branchgraph.cli;
 
-import org.branchgraph.api.MergeResult;
-import org.branchgraph.api.Selection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.branchgraph.client.Isolation.STRONG;
@@ -26,7 +24,9 @@ import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Revision;
+import org.branchgraph.api.Selection;
 import org.branchgraph.client.AlreadyExistsException;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Condition;
