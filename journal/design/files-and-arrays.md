@@ -51,19 +51,33 @@ The log leaves uploads out. The node marks them itself and checks each chunk's h
 ## What the tests found
 
 `FileHistoryTest` plays edits, merges, picks, reverts, resets and rebases beside collection, syncs, restores and crashes, against plain maps. While stores stayed kept, its only finding was that a rebase counted chunks as entities.
-Stores that were released, collected and made again under the same id broke three rules that are right for ordinary links:
+Stores that were released, collected and made again under the same id broke four rules that are right for ordinary links:
 
 | Shown as | Cause | Now |
 | --- | --- | --- |
 | Two chunks in a slot | Remains of an earlier store's links passed for the later one's. Probably a merge had hidden its header under a new stamp; the two seeds were not traced further | Sweeps and merges clear them, as they do an earlier body |
 | An array with chunks missing | A revived entity does not get links that the source has only as remains | Slots are exempt, since they are decided already |
+| A chunk missing, or a refused merge, in 2 of 64 further seeds | A merge ignores the remains of an id that was used again | A chunk that is made again is the same chunk, so its remains always count |
 | Found by reading: metadata without its chunks | A `put` on remains shows merges the old props, but not the old links | It creates a collected store anew |
 
 Zarr's own tests found that a strong transaction which read its own upload conflicted with it. Chunks never change, so only the link to one counts as read.
 
 ## Measured
 
-`scripts/time-files` takes the figures.
+`scripts/time-files` takes the figures. Three nodes and the client shared three cores of a machine that other work kept busy, so times vary by half. The data is random, and does not compress.
+SeaweedFS 4.18 had three volume servers, a filer, three copies and `curl`, on as many cores but not in the same run.
+
+| | Before | Now | Aim |
+| --- | --- | --- | --- |
+| One reach's hydrograph in 200 forks, ten reads in two runs | 4.1 s, 511 MB | 0.24 to 0.57 s, for 200 chunks of 25 kB | 0.5 s |
+| Opening those 200 stores first | | 0.35 to 0.96 s | |
+| An append to 30 years of hours | 1 to 2 MB | One chunk; 3 kB with the metadata | One chunk |
+| 1,000 MiB in, on nodes that have just started | Refused | 20, 23 and 25 s | |
+| The same, later | | 9.8 to 15.5 s from Python; 15 and 17 s by `file put` | Twice SeaweedFS's time, which was 8.3 and 15.2 s with `fsync`, and 6.8 s without |
+| 1,000 MiB out | | 2.8 to 4.3 s from Python, with a checksum; 2.2 and 2.9 s by `file get`, with its start | Twice 1.2 s |
+
+So warm nodes meet the aim for writing and cold ones do not, reading misses it by a fifth to three quarters, and the hydrograph meets it only once the dataset is open.
+Python spends 1.4 to 2 s of processor time on each GB that it reads. Requests of 4 MiB took 3.6 s, probably in page faults on larger buffers, and eight threads cost more than three.
 
 ## What stands in the way
 

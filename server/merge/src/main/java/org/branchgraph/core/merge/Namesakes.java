@@ -15,6 +15,7 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.api.Chunks;
 import org.branchgraph.core.merge.StoredSides.Headers;
 
 /**
@@ -23,7 +24,10 @@ import org.branchgraph.core.merge.StoredSides.Headers;
  */
 record Namesakes(MergeKind kind, StoredSides stored, Bygones bygones) {
   /** Takes remains of bodies, and names the bygones among the others too. */
-  Set<ByteString> among(List<Version> remains) {
+  Set<ByteString> among(List<Version> all) {
+    // A chunk that is made again is the same chunk.
+    List<Version> remains =
+        all.stream().filter(each -> !Chunks.isChunk(Keys.entity(each.getKey()))).toList();
     Set<ByteString> own = new Forebears(bygones.parties(), kind != MergeKind.MERGE).among(remains);
     own.addAll(ofNamesakes(remains));
     own.addAll(underUndoneCreations(remains));

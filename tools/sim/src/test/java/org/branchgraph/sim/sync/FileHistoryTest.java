@@ -1,6 +1,7 @@
 package org.branchgraph.sim.sync;
 
 import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
 
 /** Files and arrays merge as plain values do, and neither lose a chunk nor leak one. */
@@ -9,27 +10,28 @@ class FileHistoryTest {
 
   @Test
   void equalsAPlainStore() {
-    play(false);
+    Seeds.run(3, world -> play(world, false));
   }
 
   @Test
   void whatIsCollectedComesBackWholeOrNotAtAll() {
-    play(true);
+    Seeds.run(3, world -> play(world, true));
   }
 
-  private static void play(boolean releases) {
-    Seeds.run(
-        3,
-        world -> {
-          FileHistory history = new FileHistory(world, releases);
-          try {
-            for (int step = 0; step < STEPS; step++) {
-              history.takeRandomStep();
-            }
-            history.deleteAll();
-          } catch (AssertionError | RuntimeException e) {
-            throw new AssertionError(String.join("\n", history.steps), e);
-          }
-        });
+  @Test
+  void theRemainsOfAChunkCountThoughItWasMadeAgain() {
+    World.run(64, world -> play(world, true));
+  }
+
+  private static void play(World world, boolean releases) {
+    FileHistory history = new FileHistory(world, releases);
+    try {
+      for (int step = 0; step < STEPS; step++) {
+        history.takeRandomStep();
+      }
+      history.deleteAll();
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError(String.join("\n", history.steps), e);
+    }
   }
 }
