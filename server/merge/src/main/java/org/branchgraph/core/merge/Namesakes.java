@@ -10,12 +10,12 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.branchgraph.api.Chunks;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.graph.Version;
-import org.branchgraph.api.Chunks;
 import org.branchgraph.core.merge.StoredSides.Headers;
 
 /**
