@@ -69,7 +69,9 @@ An export could have put all props into one column of JSON, which nobody can que
 
 ## Bugs on the way
 
-Both were found by reading the code, after a seeded comparison had passed, and each has a test in `AcrossTest` that failed first.
+The first two were found by reading the code, after the seeded comparison had passed, and the third by its seed 114. Each has a test in `AcrossTest`.
 
 - With `inherited=False` and headers that are looked up, an entity was lost if a page of the fork began with its prop. Its header sorts before that page, and the page before did not name it: 4,999 rows of 5,000.
 - A scan at a stamp that only the branch's own retention kept was refused as expired. It had borrowed the tables' test of retention, which may be too strict because a query falls back from it.
+- With `inherited=False`, a value showed that the parent had replaced. The fork had changed the entity's type twice, which copies the header with its first values, and the parent's later record was passed over. Now it blanks the cell.
+  Such a header's other values still count as the fork's own: nothing stored tells it from that of an entity which was deleted and created again.

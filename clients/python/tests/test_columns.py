@@ -175,7 +175,7 @@ def test_a_prop_counts_if_the_tables_own_snapshot_has_it(
     branch.run(lambda tx: tx.set("a", {"crest": 1.0}))
     rows = db.rows([branch], ["b"], ["crest"])
     branch.run(lambda tx: tx.set("a", {"crest": None}))
-    monkeypatch.setattr(db, "rows", lambda *_: rows)  # As if that commit came during the call.
+    monkeypatch.setattr(db, "rows", lambda *_, **__: rows)  # As if it came during the call.
     assert db.table([branch], ["b"], ["crest"])["crest"].isna().tolist() == [True]
 
 

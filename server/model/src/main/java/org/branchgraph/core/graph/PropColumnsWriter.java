@@ -120,8 +120,8 @@ public final class PropColumnsWriter {
         }
         beginEntity(
             record, !scan.getOwn() || (order <= 0 && !(order == 0 && retypes(own, inherited))));
-      } else if (part == Part.PROP && record.isLive() && (order <= 0 || !scan.getOwn())) {
-        addProp(record);
+      } else if (part == Part.PROP && record.isLive()) {
+        addProp(record, order <= 0 || !scan.getOwn());
       }
       record.next();
       if (order == 0) {
@@ -204,11 +204,12 @@ public final class PropColumnsWriter {
     }
   }
 
-  private void addProp(PageCursor record) {
+  /** One that is not shown still replaces the value in the header. */
+  private void addProp(PageCursor record, boolean isShown) {
     int part = record.partOffset();
     if (header.length > 0
         && same(record.array, record.idOffset() + Short.BYTES, part, header, idFrom, idTo)) {
-      set(record.array, part + 1 + Short.BYTES, record.keyEnd, record.keyEnd, record.valueEnd);
+      set(record.array, part + 1 + Short.BYTES, record.keyEnd, record.keyEnd, isShown ? record.valueEnd : record.keyEnd);
     }
   }
 

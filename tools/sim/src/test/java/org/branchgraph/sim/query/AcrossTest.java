@@ -1,5 +1,7 @@
 package org.branchgraph.sim.query;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -429,6 +431,24 @@ class AcrossTest {
               PropScan.newBuilder().setOwn(true).setOnlyProps(true).addProps("peak");
           assertThat(rows(pages(fork.at(stamp), Query.newBuilder().setScan(own))))
               .containsExactly(List.of("e1", -1L));
+        });
+  }
+
+  /** A change of type copies the header, with the values that the entity was created with. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 300})
+  void aValueThatTheParentHasReplacedIsNotTheForks(int entities) {
+    Seeds.run(
+        1,
+        world -> {
+          SimBranch main = new Trial(world, SimSpec.of(1), entities).client.branch("main");
+          main.write(tx -> tx.create("x", "Reach", Map.of("peak", 0)));
+          main.write(tx -> tx.set("x", Map.of("peak", 1)));
+          SimBranch fork = main.fork("fork");
+          fork.write(tx -> tx.put("x", "Lake", Map.of(), ByteString.EMPTY));
+          fork.write(tx -> tx.put("x", "Reach", Map.of(), ByteString.EMPTY));
+          PropScan.Builder own = PropScan.newBuilder().setOwn(true).setOnlyProps(true).addAllProps(PROPS);
+          assertThat(rows(pages(fork.strong(), Query.newBuilder().setScan(own)))).isEmpty();
         });
   }
 

@@ -126,7 +126,7 @@ public final class ColumnScans {
     private @Nullable ByteString inheritedEnd;
     private long nextPiece;
 
-    /** Whether the inherited headers are read one by one, for the few entities that it has set. */
+    /** Whether what it inherits is read entity by entity, for the few that it has set. */
     private boolean looksUp;
 
     private boolean done;
@@ -193,17 +193,18 @@ public final class ColumnScans {
                   <= sizeOf(pieces.from(0, below, scan, deadline));
         }
         if (looksUp) {
-          inherited = PageCursor.of(headersUnder(page, deadline));
+          inherited = PageCursor.of(bodiesUnder(page, deadline));
           inheritedEnd = end;
         }
       }
       return end;
     }
 
-    /** Those that lie within the page, so also that of the props with which the next begins. */
-    private Page headersUnder(Page page, Deadline deadline) {
+    /** What is inherited of the page's entities, and of those that its two ends cut through. */
+    private Page bodiesUnder(Page page, Deadline deadline) {
       Set<String> props = Set.copyOf(scan.getPropsList());
       Set<ByteString> headers = new LinkedHashSet<>();
+      addHeaderIfCut(reached, headers);
       workers.run(
           () -> {
             for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
@@ -212,11 +213,15 @@ public final class ColumnScans {
               }
             }
           });
-      if (Keys.isRecord(page.getResume()) && Keys.part(page.getResume()) == Part.PROP) {
-        headers.add(Keys.header(Keys.entity(page.getResume())));
+      addHeaderIfCut(page.getResume(), headers);
+      List<Span> bodies = headers.stream().map(header -> Spans.upTo(header, Part.PROP)).toList();
+      return Pages.within(pieces.read(bodies, below, scan, deadline), Spans.all().startingAt(reached));
+    }
+
+    private static void addHeaderIfCut(ByteString key, Set<ByteString> headers) {
+      if (Keys.isRecord(key) && Keys.part(key) == Part.PROP) {
+        headers.add(Keys.header(Keys.entity(key)));
       }
-      headers.removeIf(header -> Spans.ORDER.compare(header, reached) < 0);
-      return pieces.read(headers.stream().map(Spans::of).toList(), below, scan, deadline);
     }
 
     private ByteString readPiece(Deadline deadline) {
