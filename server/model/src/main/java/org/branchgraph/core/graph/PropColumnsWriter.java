@@ -209,7 +209,12 @@ public final class PropColumnsWriter {
     int part = record.partOffset();
     if (header.length > 0
         && same(record.array, record.idOffset() + Short.BYTES, part, header, idFrom, idTo)) {
-      set(record.array, part + 1 + Short.BYTES, record.keyEnd, record.keyEnd, isShown ? record.valueEnd : record.keyEnd);
+      set(
+          record.array,
+          part + 1 + Short.BYTES,
+          record.keyEnd,
+          record.keyEnd,
+          isShown ? record.valueEnd : record.keyEnd);
     }
   }
 

@@ -1,7 +1,5 @@
 package org.branchgraph.sim.query;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,6 +49,8 @@ import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scans and queries across branches agree with plain queries of each branch at the same stamps. */
 class AcrossTest {
@@ -447,7 +447,8 @@ class AcrossTest {
           SimBranch fork = main.fork("fork");
           fork.write(tx -> tx.put("x", "Lake", Map.of(), ByteString.EMPTY));
           fork.write(tx -> tx.put("x", "Reach", Map.of(), ByteString.EMPTY));
-          PropScan.Builder own = PropScan.newBuilder().setOwn(true).setOnlyProps(true).addAllProps(PROPS);
+          PropScan.Builder own =
+              PropScan.newBuilder().setOwn(true).setOnlyProps(true).addAllProps(PROPS);
           assertThat(rows(pages(fork.strong(), Query.newBuilder().setScan(own)))).isEmpty();
         });
   }

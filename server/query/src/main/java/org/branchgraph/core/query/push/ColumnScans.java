@@ -215,7 +215,8 @@ public final class ColumnScans {
           });
       addHeaderIfCut(page.getResume(), headers);
       List<Span> bodies = headers.stream().map(header -> Spans.upTo(header, Part.PROP)).toList();
-      return Pages.within(pieces.read(bodies, below, scan, deadline), Spans.all().startingAt(reached));
+      return Pages.within(
+          pieces.read(bodies, below, scan, deadline), Spans.all().startingAt(reached));
     }
 
     private static void addHeaderIfCut(ByteString key, Set<ByteString> headers) {
