@@ -419,11 +419,6 @@ public final class Transaction extends Bag.Member {
     }
   }
 
-  /** See {@link StrongSnapshot#queuedAt}. */
-  public long queuedAt() {
-    return snapshot instanceof StrongSnapshot strong ? strong.queuedAt() : 0;
-  }
-
   /** See {@link WeakSnapshot#lookForCut}. */
   public void lookForCut() {
     if (snapshot instanceof WeakSnapshot weak) {

@@ -11,8 +11,6 @@ import java.util.Set;
 import org.branchgraph.api.Begin;
 import org.branchgraph.api.Found;
 import org.branchgraph.api.Get;
-import org.branchgraph.api.Reply;
-import org.branchgraph.api.Request;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.ShardCalls;
@@ -42,46 +40,6 @@ class HotEntityTurnTest {
           assertThat(transfers.committed / 3).as("a second").isGreaterThan(130);
           transfers.stopAndCheck();
         });
-  }
-
-  @Test
-  void onlyAClientThatAlwaysQueuesForOneEntityIsReferredToItsLeader() {
-    Stage.play(
-        stage -> {
-          SimBranch elsewhere = stage.via(2);
-          for (int i = 0; i < 6; i++) {
-            assertThat(referralAfterQueuing(stage, elsewhere)).isEmpty();
-            elsewhere.write(tx -> tx.set(stage.right, Map.of("level", 1)));
-          }
-          for (int i = 0; i < 3; i++) {
-            assertThat(referralAfterQueuing(stage, elsewhere)).isEmpty();
-          }
-          SimNode leader = stage.node(0);
-          assertThat(referralAfterQueuing(stage, elsewhere))
-              .isEqualTo(leader.gateway().catalog().view().clientAddress(leader.address()));
-        });
-  }
-
-  /** Another transaction holds the lease on the left gauge for a moment. */
-  private static String referralAfterQueuing(Stage stage, SimBranch branch) {
-    Begin.Builder begin = Begin.newBuilder().setStrong(true).setStampOnDemand(true);
-    Map<String, Integer> level = Map.of("level", 1);
-    stage.via(0).write(tx -> tx.set(stage.left, level));
-    SimTransaction holder = stage.via(0).begin(begin.clone());
-    holder.get(stage.left);
-    holder.set(stage.left, level);
-    Promise<Done> held =
-        stage.world.start(
-            () -> {
-              stage.world.sleep(15);
-              holder.commit();
-            });
-    SimTransaction next = branch.begin(begin);
-    Reply reply = next.send(Request.newBuilder().setGet(Get.newBuilder().addIds(stage.left)));
-    held.await();
-    next.set(stage.left, level);
-    next.commit();
-    return reply.getBetterNode();
   }
 
   @Test

@@ -125,10 +125,6 @@ final class ClientTransaction implements Task {
     return lateCommits > 0;
   }
 
-  long queuedAt() {
-    return transaction == null ? 0 : transaction.queuedAt();
-  }
-
   boolean isOver() {
     return over;
   }

@@ -87,30 +87,26 @@ public final class Referrals {
         : problem;
   }
 
-  /**
-   * Adds where the branch's next transactions had best go.
-   *
-   * @param usualQueue the position of the entity that the client always queues for, or 0. A turn
-   *     there is a round trip shorter for a transaction that runs on the entity's leader
-   */
-  void advise(Begin begin, long usualQueue, ReplyDraft reply) {
+  /** Adds where the branch's next transactions had best go. */
+  void advise(Begin begin, ReplyDraft reply) {
     transactions++;
     CatalogView map = catalog.view();
     try {
       if (begin.getStretches()) {
         reply.more().addAllStretches(stretches(map, begin.getBranch()));
       }
-      Shard best = usualQueue == 0 ? map.onlyShardOf(begin.getBranch()) : map.shardAt(usualQueue);
-      if (best != null) {
-        recommend(map, best, reply);
-      }
+      recommend(map, begin.getBranch(), reply);
     } catch (Failure noShard) {
       // The branch has been purged meanwhile, which does not undo the request.
     }
   }
 
-  /** Names the lane that leads the shard. */
-  private void recommend(CatalogView map, Shard shard, ReplyDraft reply) {
+  /** A branch on one shard is served fastest by the lane that leads it. */
+  private void recommend(CatalogView map, int branch, ReplyDraft reply) {
+    Shard shard = map.onlyShardOf(branch);
+    if (shard == null) {
+      return;
+    }
     Replica here = router.replicaHere(shard.getId());
     if (here != null && here.isLeader()) {
       return;

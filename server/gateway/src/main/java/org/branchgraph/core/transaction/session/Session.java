@@ -62,7 +62,6 @@ public final class Session {
   private final StartQueue.Line line;
   private final Long2ObjectMap<ClientTransaction> open = new SteadyMap<>();
   private final BooleanSupplier isClosed = () -> this.closed;
-  private final UsualQueue usualQueue = new UsualQueue();
   private final Runnable dueFlush = this::flushAsDue;
   private Meter meter = (requestId, operation) -> {};
   private ReplyBatch outgoing = new ReplyBatch();
@@ -249,7 +248,7 @@ public final class Session {
         open.remove(request.getTransaction(), transaction);
       }
       if (failure == null && request.hasBegin()) {
-        referrals.advise(request.getBegin(), usualQueue.note(transaction.queuedAt()), reply);
+        referrals.advise(request.getBegin(), reply);
       }
       answer(failure);
     }

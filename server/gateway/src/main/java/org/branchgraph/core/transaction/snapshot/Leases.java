@@ -62,8 +62,6 @@ final class Leases {
   /** It has read under a lease or has queued for it, and so does not give that back. */
   private boolean inUse;
 
-  private long queuedAt;
-
   Leases(Router router, int layer, Claim claim, Habits habits) {
     this.router = router;
     this.habits = habits;
@@ -73,10 +71,6 @@ final class Leases {
 
   Claim claim() {
     return claim;
-  }
-
-  long queuedAt() {
-    return queuedAt;
   }
 
   /** Has a read of these spans ask for leases. */
@@ -144,7 +138,6 @@ final class Leases {
    */
   long queue(Contention contention, List<Span> spans, Deadline deadline) {
     Span contended = Span.of(contention.getSpan());
-    queuedAt = contended.position(layer);
     boolean keeps = inUse || Claims.OLDEST_FIRST.compare(claim, contention.getHolder()) < 0;
     if (spans.size() > 1) {
       held.addAll(spans);
@@ -168,7 +161,7 @@ final class Leases {
       request
           .setShared(intent != Habits.Intent.WRITES && !sharesLater)
           .setWaitMillis((int) Math.min(millis, patience.millisLeft()));
-      long stamp = ask(queuedAt, request.build(), deadline);
+      long stamp = ask(contended.position(layer), request.build(), deadline);
       if (stamp != 0) {
         inUse = true;
         return stamp;

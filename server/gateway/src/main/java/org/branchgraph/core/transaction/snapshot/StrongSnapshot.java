@@ -369,11 +369,6 @@ public final class StrongSnapshot implements Snapshot {
     leases.noteEnd(commit);
   }
 
-  /** The position of the last entity that it queued for, or 0. */
-  public long queuedAt() {
-    return leases.queuedAt();
-  }
-
   public void releaseLeases() {
     leases.noteEnd(CommitRequest.getDefaultInstance());
     leases.release();
