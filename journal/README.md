@@ -43,6 +43,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [short-waits](design/short-waits.md) | A beat of 4 ms, no held reads, and a lane that wakes for its log |
 | [once-a-beat](design/once-a-beat.md) | Where leaders, followers and holders spend their time; requests that wait for the tick |
 | [quiet-nodes](design/quiet-nodes.md) | What a node that only holds `main` costs: its events, and the price of each |
+| [heartbeat-promises](design/heartbeat-promises.md) | Its second round: stamps that move without entries, huge pages, compilers, remark pauses, and what a mark costs |
 | [commit-attempts](design/commit-attempts.md) | One loop for a commit's attempts, and which queues act |
 | [batching](design/batching.md) | Finding out by trial whether batching pays. *Replaced* |
 | [inherited-reads](design/inherited-reads.md) | Caching what forks inherit, and reading it ahead |

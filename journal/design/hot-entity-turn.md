@@ -49,3 +49,9 @@ The early read first covered adds too, and [gave a wrong answer](../bugs/transac
 
 `HotEntityTurnTest` compares everything that a transaction read with a later read at the same stamp, under faults. It caught both planted bugs that change an answer: no overlay, and the prepare's stamp in place of the commit's.
 Those tests were first written over the five of `HotEntityTest`, so this change landed without them. They were restored.
+
+## Referring clients to the leader
+
+Commit 9bc7af69 had a gateway name the entity's leader to a client whose last four transactions all queued there, by the advice that both clients already follow. I expected three round trips in place of four.
+Nine nodes and 32 Java clients on a quiet machine, with a round trip of 2.2 ms, served 87, 91 and 87 a second. The commit before served 86, 85 and 77, in turn with it. So it was taken back, and **130 is still missed**.
+I did not trace why. A guess: the next reader must read its other three entities again above the decided commit's stamp, and that round trip was hidden behind the decision's way to the hot shard.

@@ -119,6 +119,10 @@ final class JvmOptions {
         "-XX:MaxHeapFreeRatio=100",
         // A follower must not lose the compiled code that it will need when it leads.
         "-XX:NmethodSweepActivity=0",
+        // Looking for dead code is nearly all of a remark pause. It stays, in ample address space.
+        "-XX:-ClassUnloadingWithConcurrentMark",
+        "-XX:ReservedCodeCacheSize=512m",
+        "-XX:MetaspaceSize=256m",
         "-XX:ParallelGCThreads=" + threads);
   }
 
