@@ -132,6 +132,6 @@ So the store's own p99 is probably near 100, 65 and 170 ms or below, and the ver
    Half the packing doubled the leaders and followers, which pay by the beat and not by the commit, and it took all that the quiet nodes saved. With takeover, the old packing may do again; that needs two runs in turn.
    A node that only holds `main` still takes 0.06 of a core for 4 commits a second. Fewer, fuller wake-ups are the only lever that has been found: a lane's wake-up costs 200 µs or more, nearly whatever it does.
 3. **The median is five times its floor**, 21 ms against 4. Half of the machines' time is idle, and lanes wait for a core for a quarter to two thirds of the time that they run.
-4. **Leaders still move too much.** There were 7,480 changes of leader in the night, 5,255 of them asked for by the controller, and 282 handovers by slow leaders. Whether those help or harm has not been measured.
-5. **The pacer is too meek for a sweep** on these machines, since lanes always wait a little for a core.
+4. **Leaders still move too much.** There were 7,480 changes of leader in the night, 5,255 of them asked for by the controller, and 282 handovers by slow leaders. [A later reading](tail-at-full-size.md) found that the controller made only a quarter of them.
+5. **The pacer is too meek for a sweep** on these machines, since lanes always wait a little for a core. That guess was [probably wrong](../bugs/collection/wide-commit-never-meets-all-leaders.md).
 6. **The sync lacks 8%.** Its first 10 s moved under a million records. It also ran beside a needless scan: the 2,600 forks of an empty snapshot had all of `main` read for an image of one entity, for 116 s.
