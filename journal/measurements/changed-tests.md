@@ -747,3 +747,9 @@ A model that wrote none of these changes read them all.
 | Test | Change | Verdict |
 | --- | --- | --- |
 | `ParquetTest.aRowGroupThatCannotFitIsRefusedByName` | Removed | Outdated by design. The same file in the same heap must now be read, in `soMayARowGroup`, which was a known issue |
+
+## An image's holders
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `PreparedImageTest.aHolderThatComesBack...` | Scans are allowed again at the end if a holder leads one of the two forks | The test was wrong on 4 seeds of 60. The silent holder was taken back, but the other then rightly gave its part up for its busy fork. The answers are checked as before |

@@ -315,7 +315,11 @@ class PreparedImageTest {
           IntStream.range(0, 3).forEach(_ -> river.main.write(river::changeEntities));
           SimBranch later = river.main.fork("later");
           List<String> deaf = new ArrayList<>();
-          world.network().tap((_, _, frame) -> Frames.calls(frame, ImageCalls.EXTRACT) ? DROP : 0);
+          List<SimNode> holders = holders(river);
+          Runnable allowScans =
+              world
+                  .network()
+                  .tap((_, _, frame) -> Frames.calls(frame, ImageCalls.EXTRACT) ? DROP : 0);
           Runnable hear =
               world
                   .network()
@@ -336,6 +340,10 @@ class PreparedImageTest {
           requireAllAsStored(river, later.weak());
           hear.run();
           world.sleep(8000);
+          if (holders.contains(river.leaderOf(later)) || holders.contains(river.leaderOf(fork))) {
+            // Under these reads it gives its part up, which only a scan can replace.
+            allowScans.run();
+          }
 
           requireServedAndRight(river, List.of(later, fork));
         });
