@@ -1,5 +1,6 @@
 package org.branchgraph.core.query.run;
 
+import org.branchgraph.core.query.function.Aggregates;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -55,6 +56,7 @@ final class ColumnGrouping {
   // The groups in the order in which they were met, and what their first rows had in the keys'
   // columns.
   private final List<AggregationGroups.Group> met = new ArrayList<>();
+  private final List<Aggregates.Accumulator> accumulators = new ArrayList<>();
   private byte[] metCells = {};
   private final IntArrayList metStarts = IntArrayList.of(0);
   private final Object2IntMap<AggregationGroups.Group> places = new Object2IntOpenHashMap<>();
@@ -158,16 +160,44 @@ final class ColumnGrouping {
     if (keysNameBranch && !branch.equals(lastBranch)) {
       memory.add(-(long) GUESS_BYTES * met.size() - 2L * metStarts.getInt(met.size()));
       met.clear();
+      accumulators.clear();
       metStarts.size(1);
       places.clear();
     }
     lastBranch = branch;
-    for (int at = 0; at < columns[0].size(); at++) {
+    int[] rowPlaces = new int[columns[0].size()];
+    for (int at = 0; at < rowPlaces.length; at++) {
       meter.tick(at % ROWS_PER_TICK);
-      if (conditions.isEmpty() || passes(columns, at, row)) {
-        add(groupOf(columns, at, row, groups, memory), columns, at, row, memory);
+      boolean counts = conditions.isEmpty() || passes(columns, at, row);
+      rowPlaces[at] = counts ? placeOf(columns, at, row, groups, memory) : -1;
+    }
+    for (int i = 0; i < plainColumns.length; i++) {
+      for (int from = 0; from < rowPlaces.length; from += Rows.BATCH_ROWS_MAX) {
+        int to = Math.min(rowPlaces.length, from + Rows.BATCH_ROWS_MAX);
+        meter.tick((to - from) / ROWS_PER_TICK);
+        for (int at = from; (at = addFloats(i, columns, rowPlaces, at, to, memory)) < to; at++) {
+          fill(row, argumentLeaves.get(i), columns, at);
+          met.get(rowPlaces[at]).addArguments(i, valuesOf(arguments.get(i), row));
+        }
       }
     }
+  }
+
+  /**
+   * Adds rows to one aggregate, and returns the first that needs more than its float. A loop that
+   * does nothing else overlaps the cache misses of their groups.
+   */
+  private int addFloats(int aggregate, CellsReader[] columns, int[] rowPlaces, int from, int to, QueryMemory memory) {
+    CellsReader column = plainColumns[aggregate] < 0 ? null : columns[plainColumns[aggregate]];
+    int stride = plainColumns.length;
+    for (int at = from; at < to; at++) {
+      int place = rowPlaces[at];
+      if (place >= 0
+          && (column == null || !column.isReal(at) || !accumulators.get(place * stride + aggregate).tryAddFloat(column.real(at), memory))) {
+        return at;
+      }
+    }
+    return to;
   }
 
   private boolean passes(CellsReader[] columns, int at, Object[] row) {
@@ -186,11 +216,11 @@ final class ColumnGrouping {
     }
   }
 
-  private AggregationGroups.Group groupOf(
+  private int placeOf(
       CellsReader[] columns, int at, Object[] row, AggregationGroups groups, QueryMemory memory) {
     if (guess < met.size()
         && CellsReader.matches(metCells, metStarts.getInt(guess), columns, keyColumns, at)) {
-      return met.get(keyColumns.length == 0 ? guess : guess++);
+      return keyColumns.length == 0 ? guess : guess++;
     }
     fill(row, keyLeaves, columns, at);
     AggregationGroups.Group group = groups.withKeys(valuesOf(keys, row));
@@ -200,6 +230,7 @@ final class ColumnGrouping {
       memory.add(GUESS_BYTES + 2L * cells.length);
       places.put(group, place);
       met.add(group);
+      accumulators.addAll(Arrays.asList(group.accumulators));
       int start = metStarts.getInt(place);
       metCells = Bytes.ensureCapacity(metCells, start + cells.length, start);
       System.arraycopy(cells, 0, metCells, start, cells.length);
@@ -210,24 +241,7 @@ final class ColumnGrouping {
     }
     // Without keys, all rows have the one group.
     guess = keyColumns.length == 0 ? place : place + 1;
-    return group;
-  }
-
-  private void add(
-      AggregationGroups.Group group,
-      CellsReader[] columns,
-      int at,
-      Object[] row,
-      QueryMemory memory) {
-    for (int i = 0; i < plainColumns.length; i++) {
-      int column = plainColumns[i];
-      if (column < 0
-          || !columns[column].isReal(at)
-          || !group.accumulators[i].tryAddFloat(columns[column].real(at), memory)) {
-        fill(row, argumentLeaves.get(i), columns, at);
-        group.addArguments(i, valuesOf(arguments.get(i), row));
-      }
-    }
+    return place;
   }
 
   private static Object[] valuesOf(List<Formula> formulas, Object[] row) {
