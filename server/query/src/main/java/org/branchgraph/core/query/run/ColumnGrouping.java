@@ -1,6 +1,5 @@
 package org.branchgraph.core.query.run;
 
-import org.branchgraph.core.query.function.Aggregates;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.branchgraph.api.CellBatch;
 import org.branchgraph.api.PropScan;
+import org.branchgraph.core.query.function.Aggregates;
 import org.branchgraph.core.query.plan.Fragment;
 import org.branchgraph.core.query.plan.PlainColumns;
 import org.branchgraph.core.query.plan.Pushdown;
@@ -187,13 +187,18 @@ final class ColumnGrouping {
    * Adds rows to one aggregate, and returns the first that needs more than its float. A loop that
    * does nothing else overlaps the cache misses of their groups.
    */
-  private int addFloats(int aggregate, CellsReader[] columns, int[] rowPlaces, int from, int to, QueryMemory memory) {
+  private int addFloats(
+      int aggregate, CellsReader[] columns, int[] rowPlaces, int from, int to, QueryMemory memory) {
     CellsReader column = plainColumns[aggregate] < 0 ? null : columns[plainColumns[aggregate]];
     int stride = plainColumns.length;
     for (int at = from; at < to; at++) {
       int place = rowPlaces[at];
       if (place >= 0
-          && (column == null || !column.isReal(at) || !accumulators.get(place * stride + aggregate).tryAddFloat(column.real(at), memory))) {
+          && (column == null
+              || !column.isReal(at)
+              || !accumulators
+                  .get(place * stride + aggregate)
+                  .tryAddFloat(column.real(at), memory))) {
         return at;
       }
     }
