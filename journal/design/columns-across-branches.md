@@ -75,3 +75,23 @@ The first two were found by reading the code, after the seeded comparison had pa
 - A scan at a stamp that only the branch's own retention kept was refused as expired. It had borrowed the tables' test of retention, which may be too strict because a query falls back from it.
 - With `inherited=False`, a value showed that the parent had replaced. The fork had changed the entity's type twice, which copies the header with its first values, and the parent's later record was passed over. Now it blanks the cell.
   Such a header's other values still count as the fork's own: nothing stored tells it from that of an entity which was deleted and created again.
+
+## Figures
+
+`clients/python/time-ensemble`, with forks that were made one by one. Three nodes with heaps of 1 GiB and the client shared three cores of a machine whose other cores were all busy. The nodes had just been started, and the ways ran in this order.
+
+| Way | Seconds, in successive runs | Core-seconds of the nodes | Of the client |
+| --- | --- | --- | --- |
+| Rows into pandas, in release 0.4.1 and on another day | 45, 48 | | |
+| `across=True` | 4.4, 2.2, 2.2, 1.9, 1.8, 1.9 | 10.2 to 3.6 | 0.03 |
+| `scan`, and DuckDB | 3.2, 2.4, 2.5 | 4.9 to 2.9 | 3.3 |
+| A plain query on each fork, and DuckDB | 3.6, 2.8, 2.8 | 4.5 to 3.0 | 3.7 |
+
+| Change | By itself |
+| --- | --- |
+| A plain query of columns takes the scan's path | 26, 7.8 and 7.4 s became 3.8, 2.6 and 2.7 |
+| One question for all forks' stamps, pages of 4,096 records, guesses in arrays, and room for a value of each branch | Together no gain that the noise let through: 2.6 and 2.9 s before, 3.8 and 3.4 after. The profile lost most of the heap's marking, and showed 23% in the cache misses of groups |
+| Adding a batch's floats in a loop of its own, to accumulators that one array names | 3.8 and 3.4 s became 2.2 and 2.2. Each row had waited for five dependent misses. Against the first design in one run, its last three of six: 1.9, 1.8 and 1.9 s, and 2.4, 3.8 and 3.1 |
+
+**What still stands in the way.** The first run after a start misses the 2 s: it takes 6 core-seconds more than a later one, on three nodes that all compile the same paths. In a later one, reading the store and merging take about a quarter of the nodes' time each or less, and nothing else has over an eighth.
+Of a scan's 2.4 s, fetching took 1.2, Arrow's arrays 0.15, and DuckDB 1.0, with a thread for each of the machine's 32 cores. It can begin only after the last batch.
