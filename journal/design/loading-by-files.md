@@ -19,7 +19,7 @@ A *load* fills a branch that holds nothing but root, in the branch's own layer a
 | Spool | `LoadSpool`, in the client | Deals rows into 1,024 ranges of hashes, a link once for each end. It sorts nothing, and holds 64 KiB of each range. Each full block names the one before it, so no index grows. Blocks beyond an eighth of the heap go to a temporary file, compressed |
 | Open | `LoadDriver`, on the catalog's leader | Asks whether the layer is empty, holds it on every shard, and chooses the stamp as a large merge does. Each leader looks again before it logs the opening. From here on the layer takes no commits and is read only below the stamp |
 | Add | `RunEncoder` and `RunSender`, on any gateway | Turns up to 16 MiB of rows into sorted records, with content compressed once, and offers them to the replicas' nodes |
-| Store | `Deposits`, on each node | Fetches four offers at a time, writes each as one [parcel](content-packs.md), adopts it at once, and marks its runs as stored. The rows are in the store, above every stamp that may be read |
+| Store | `Deposits`, on each node | Fetches four offers at a time, not counting those of a silent gateway, writes each as one [parcel](content-packs.md), adopts it at once, and marks its runs as stored. The rows are in the store, above every stamp that may be read |
 | Name | The shard's leader | Once a majority has a run on disk, logs its id and range. That is all that the log carries |
 | Seal | `LoadService` | Each voter fetches the named runs that it lacks (`RunRepair`). Once the leader and a majority have all, it logs the seal. Each voter then scans its records, and their digests must agree |
 | Decide | `LoadDriver` | The counts must be the client's, each link's ends must have headers, and the hashes of outgoing and incoming links must cancel out. One change of the catalog commits |
@@ -128,7 +128,8 @@ A third of the seeds of `LoadByFilesTest` use real stores. Most compare the dige
 | `ImportByFilesTest` | A real node: a whole import is stopped and run again; parts begin anew after `--abandon` | |
 
 On real processes, once each, with nodes in 512 MiB and commands in 384: five imports of 450 MB lost a node or its disk while they sent. All gave the digest of 0.5.0's import, and `check` found nothing; in three a replica stopped at the seal and took a snapshot.
-A sixth timed out before it had opened a load, on a starved machine. Three generators loaded eight nodes that were stopped in turn for up to 2.5 s.
+A sixth timed out before it had opened a load, on a starved machine. A part of 1.5 GB was killed at 940 MB, and sent only its second half again. One whose temporary file could not grow committed its rows.
+During a rolling upgrade from 0.4.1, imports committed until `upgrade finish` and then loaded, all with one digest. Three generators loaded eight nodes that were stopped in turn for up to 2.5 s.
 
 ## What stands in the way
 

@@ -1,5 +1,6 @@
 package org.branchgraph.core.node;
 
+import org.branchgraph.core.shard.load.LoadService;
 import org.branchgraph.core.access.TokenApi;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.branch.BranchApi;
@@ -105,6 +106,7 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
         heap,
         longJobs,
         membership.vitals()::noteSyncSent);
+    new LoadService(rpc, replicas, heap).serve();
     replicas.checkLoadsWith(new StrayLoads(catalog, gateway.lane())::check);
     new LoadApi(catalog, clock, router, views, heap).register(api);
     new RuleApi(catalog, clock, views, rules(), StoredQueries::requireReading).register(api);

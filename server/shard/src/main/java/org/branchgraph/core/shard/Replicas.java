@@ -102,7 +102,6 @@ public final class Replicas {
     notices = new Notices(rpc, router::map);
     serve();
     Bundles.serve(rpc);
-    new LoadService(rpc, this, deposits).serve();
     new StampPromises(rpc, clock, this).serve();
     rpc.lane().every(PrepareRecovery.PERIOD_MILLIS, this::inspect);
   }
@@ -120,6 +119,10 @@ public final class Replicas {
   /** It is told again and again of the layers that loads hold on this lane's leaders. */
   public void checkLoadsWith(Consumer<LayerState> check) {
     loadCheck = check;
+  }
+
+  public Deposits deposits() {
+    return deposits;
   }
 
   public TypeLists typeLists() {

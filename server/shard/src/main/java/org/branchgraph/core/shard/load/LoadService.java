@@ -1,5 +1,6 @@
 package org.branchgraph.core.shard.load;
 
+import org.branchgraph.core.runtime.HeapBudget;
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
@@ -21,7 +22,7 @@ import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.JobGate;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
@@ -43,6 +44,7 @@ public final class LoadService {
   private static final long OPENING_MILLIS = 500;
   private static final long ANSWER_MILLIS = 20_000;
   private static final long FETCH_MILLIS = 10_000;
+  private static final long PROMPT_FETCH_MILLIS = 2000;
   private static final int DEPOSITS_AT_ONCE = 4;
   private static final int REPAIRS_AT_ONCE = 2;
 
@@ -58,20 +60,25 @@ public final class LoadService {
   private final Lane lane;
   private final Replicas replicas;
   private final Deposits deposits;
-  private final Gate arrivals = new Gate(DEPOSITS_AT_ONCE);
-  private final Gate copies = new Gate(REPAIRS_AT_ONCE);
+  private final JobGate arrivals;
+  private final JobGate copies;
   private final Map<Task, Promise<Tally>> tallies = new HashMap<>();
   private final Map<Task, Promise<Boolean>> repairs = new HashMap<>();
 
-  public LoadService(Rpc rpc, Replicas replicas, Deposits deposits) {
+  /** The deposits that are in memory, or about to be. They are larger than a gate allows for. */
+  private int inHand;
+
+  public LoadService(Rpc rpc, Replicas replicas, HeapBudget heap) {
     this.replicas = replicas;
-    this.deposits = deposits;
+    deposits = replicas.deposits();
     this.rpc = rpc;
     lane = rpc.lane();
+    arrivals = new JobGate(lane, heap, DEPOSITS_AT_ONCE);
+    copies = new JobGate(lane, heap, REPAIRS_AT_ONCE);
   }
 
   public void serve() {
-    rpc.serve(LoadCalls.OFFER, (_, offer) -> arrivals.pass(() -> fetch(offer)));
+    rpc.serve(LoadCalls.OFFER, (_, offer) -> arrivals.pass(offer.getNode(), () -> fetch(offer)));
     rpc.serve(LoadCalls.STEP, (shard, command) -> step(replicas.get(shard), command));
     rpc.serve(LoadCalls.COMPLETE, (shard, asked) -> complete(caughtUp(shard, asked), asked));
     rpc.serve(LoadCalls.TALLY, (shard, asked) -> tally(caughtUp(shard, asked), asked));
@@ -79,9 +86,27 @@ public final class LoadService {
   }
 
   private DepositReceipt fetch(DepositOffer offer) {
-    Deadline deadline = lane.deadline(FETCH_MILLIS);
-    Deposit deposit =
-        rpc.call(offer.getNode(), offer.getSlot(), LoadCalls.FETCH, offer, deadline).await();
+    while (inHand >= DEPOSITS_AT_ONCE) {
+      lane.sleep(POLL_MILLIS);
+    }
+    inHand++;
+    try {
+      Deadline deadline = lane.deadline(FETCH_MILLIS);
+      Promise<Deposit> rows =
+          rpc.call(offer.getNode(), offer.getSlot(), LoadCalls.FETCH, offer, deadline);
+      if (!rows.endsBy(deadline.within(PROMPT_FETCH_MILLIS))) {
+        // A gateway that has stopped must not hold up the others.
+        inHand--;
+        rows.settle();
+        inHand++;
+      }
+      return store(rows.await());
+    } finally {
+      inHand--;
+    }
+  }
+
+  private DepositReceipt store(Deposit deposit) {
     // A follower may be about to hear that the load is open.
     Deadline patience = lane.deadline(OPENING_MILLIS);
     while (!deposit.getPiecesList().stream().allMatch(piece -> deposits.admits(deposit, piece))

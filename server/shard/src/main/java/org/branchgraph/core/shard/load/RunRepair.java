@@ -10,7 +10,7 @@ import org.branchgraph.core.log.Member;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.JobGate;
 import org.branchgraph.core.shard.LoadRun;
 import org.branchgraph.core.shard.Replica;
 
@@ -18,7 +18,7 @@ import org.branchgraph.core.shard.Replica;
  * Fetches the runs that a replica lacks from the others. Stores do not keep runs apart, so it takes
  * all of the load's rows in their range.
  */
-record RunRepair(Rpc rpc, Replica replica, Deposits deposits, Gate copies, int layer, long epoch) {
+record RunRepair(Rpc rpc, Replica replica, Deposits deposits, JobGate copies, int layer, long epoch) {
   private static final long ASK_MILLIS = 3000;
   private static final long PAGE_MILLIS = 20_000;
 
@@ -29,7 +29,7 @@ record RunRepair(Rpc rpc, Replica replica, Deposits deposits, Gate copies, int l
     for (Member other : replica.log().members()) {
       if (!lacking.isEmpty() && !other.getNode().equals(rpc.self())) {
         try {
-          copies.pass(() -> copy(other.getNode(), lacking()));
+          copies.pass(other.getNode(), () -> copy(other.getNode(), lacking()));
         } catch (Failure failure) {
           trouble = failure;
         }
