@@ -100,11 +100,12 @@ The loader now has up to 14 calls a generator at that size, and lists its next r
 | Whole | 256 | **112** | **4.5** |
 | Target | both | 45 | 2.2 |
 
-So the target for writes is about met, except by a whole import, whose staging and plan write 2.5 GB a GB. **Every target for processor time is missed.** The first version measured 52 to 97 core-seconds for a million small records, against 35; that was not taken again.
+So the target for writes is about met, except by a whole import, whose staging and plan write 2.5 GB a GB. **Every target for processor time is missed.** A million small records (500,000 entities of 300 B with their links, on 256 shards) take 47 core-seconds by the loader and 67 in parts, against 35.
+A restore of the 1.5 GB, which still goes through the log, takes 71 core-seconds and writes 4.0 GB for a GB.
 
 **Where it goes.** At this size most is fixed cost. On one of three nodes with 4,096 shards, a profile had 68 core-seconds: 29 in the compilers, 7 in garbage collection, and 22 on lanes, largely for placement's rounds, heartbeats and reports of 4,096 replicas.
 Encoding, storing and tallying the rows took 6.4, and merges 0.8. The two commands had 64: 22 in the compilers, 11 for the survey of types, 13 for the second reading with its checks and the spool, and 2 for sending. Jackson's scan of strings is 12 of those 24.
-From the loader's runs, 1.5 GB more cost less than the first 1.5 did (75 a GB then, 55 on average now), which suggests about 35 a GB at the margin. That is a reckoning from two builds, not a measurement.
+On 256 shards the loader took 113 core-seconds for 1.5 GB and 166 for 3 GB, half an hour apart. That suggests 35 a GB at the margin, from one run of each.
 
 **Moving tables, by itself.** Each call arrives as a tier, and merges rewrote them although they overlapped nothing. Now a piece of a 32nd of a table or more moves down as it is, if no other tier has a key in its range.
 For 500,000 small entities on 256 shards the merges' writes fell from 1,327 MB to under 1. The large graph's pieces are too small to move, so its 320 MB of tables still cost 1,060 MB of merges.
