@@ -1,6 +1,5 @@
 package org.branchgraph.core.node;
 
-import org.branchgraph.core.shard.load.LoadService;
 import org.branchgraph.core.access.TokenApi;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.branch.BranchApi;
@@ -36,6 +35,7 @@ import org.branchgraph.core.shard.ActivityService;
 import org.branchgraph.core.shard.CommitService;
 import org.branchgraph.core.shard.Replicas;
 import org.branchgraph.core.shard.SharedCommitService;
+import org.branchgraph.core.shard.load.LoadService;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.SyncApi;
 import org.branchgraph.core.sync.SyncJanitor;

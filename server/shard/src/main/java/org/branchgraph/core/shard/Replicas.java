@@ -28,7 +28,6 @@ import org.branchgraph.core.shard.leader.PrepareRecovery;
 import org.branchgraph.core.shard.leader.ShardLeader;
 import org.branchgraph.core.shard.leader.WaitingDecisions;
 import org.branchgraph.core.shard.load.Deposits;
-import org.branchgraph.core.shard.load.LoadService;
 import org.branchgraph.core.shard.read.EraCheck;
 import org.branchgraph.core.shard.read.PointReads;
 import org.branchgraph.core.shard.read.TypeLists;

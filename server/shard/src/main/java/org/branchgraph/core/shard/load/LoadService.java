@@ -1,6 +1,5 @@
 package org.branchgraph.core.shard.load;
 
-import org.branchgraph.core.runtime.HeapBudget;
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
@@ -22,8 +21,9 @@ import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.runtime.JobGate;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.JobGate;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.AdminCommand;

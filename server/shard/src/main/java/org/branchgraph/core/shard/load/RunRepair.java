@@ -18,7 +18,8 @@ import org.branchgraph.core.shard.Replica;
  * Fetches the runs that a replica lacks from the others. Stores do not keep runs apart, so it takes
  * all of the load's rows in their range.
  */
-record RunRepair(Rpc rpc, Replica replica, Deposits deposits, JobGate copies, int layer, long epoch) {
+record RunRepair(
+    Rpc rpc, Replica replica, Deposits deposits, JobGate copies, int layer, long epoch) {
   private static final long ASK_MILLIS = 3000;
   private static final long PAGE_MILLIS = 20_000;
 
