@@ -48,6 +48,8 @@ Five clusters of six nodes ran side by side, with the same load and no forks, ha
 So the two together fell by 21%, and the whole node by 8 to 19%. **The aim is missed:** 46 ms should become about 36. Changes 3 and 4 each save about 4% of the sync thread's writes, and their time is lost in the noise; I had expected 2 ms from each.
 Without shifted clocks they showed nothing at all, since all nodes' heartbeats then share their syncs anyway.
 
+The next tenth cannot show the gain, since a quarter of its nodes marked every 20 s.
+
 ## What failed on the way
 
 - The simulation wraps each state machine, and the wrapper did not pass the new call on. 65 test classes passed without running the new code. A test that counts entries showed it.
@@ -67,7 +69,7 @@ Twelve nodes on ten cores warmed up by `branch prepare`, and then had the quiet 
 | Both | 5.5 to 7.2; 4.0 to 4.2 | 329 to 332; 289 to 312 | 12 to 13 |
 
 I had blamed code that the night throws away. One node's log had 215 compilations by C2 in those 160 s, and only 13 traps. The rest is upkeep that runs 10 to 30 times a second and reaches its threshold: reports, catalog changes, ticks, the scrubber.
-Late C2 saves 2 ms and gives 1 back on the lane, and would slow a cold start, so it was not taken. The serial collector's smaller barriers gave nothing either: 239 to 257 µs against 245 to 262.
+Late C2 saves 2 ms and gives 1 back on the lane, and would slow a cold start, so it was not taken. On whole clusters it loses: two of ten nodes ran 100 prepared forks side by side for 130 s, at 1,262 µs a commit as it is and 1,347 with late C2. The serial collector's smaller barriers gave nothing either: 239 to 257 µs against 245 to 262.
 
 ## Remark pauses
 
