@@ -271,3 +271,18 @@ def test_links_are_written_as_they_were_read(branch: Branch) -> None:
         copy.write_links(pd.DataFrame({"source": ["a"], "target": ["b"]}))
     with pytest.raises(NotFound):
         copy.write_links(pd.DataFrame({"source": ["a"], "type": "near", "target": "nowhere"}))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a header does not say who set it")
+@pytest.mark.parametrize("made_again", [False, True])
+def test_own_values_after_a_change_of_type(db: Database, branch: Branch, made_again: bool) -> None:
+    fork = branch.fork(branch.name + "-fork")
+    with fork.transaction() as tx:
+        if made_again:
+            tx.delete("a", detach=True)
+            tx.create("a", "Canal", {"flow": 1, "lined": True})
+        else:
+            tx.put("a", "Canal")
+            tx.put("a", "Reach")
+    own = [row[1:] for row in db.scan([fork], props=["flow"], inherited=False)]
+    assert own == ([("a", 1)] if made_again else [])
