@@ -116,6 +116,19 @@ Six variants ran on a quiet machine, three seeds each, after 40 s of warm-up. Th
 Waiting only brings back the old figures. Traffic removes the cause, and its price in the tail need not be paid for long. So a node that has not rehearsed tells its clients that it is cold, while the cluster is busy and until the lane has had 10,000 transactions.
 The Java client then sends it one in 16. One run of that had 61, 33 and 87 ms. Less patience gained nothing clear. A rehearsal under load would cost a follower 55 core-seconds or more, and would leave its caches empty.
 
+Three seeds in turn on that machine, before this and with it. The second build also has a cheaper lane and [gentler marks](pacer.md#the-first-second-of-a-mark). Nothing was refused.
+
+| Period | Edit p99 before | After | Read, after | Strong, after | Slowest call, after | Gap, after |
+| --- | --- | --- | --- | --- | --- | --- |
+| `stalls` | 229 to 688 | 61 to 75 | 30 to 40 | 102 to 163 | 258 to 741 | 160 to 396 |
+| `freeze`, after those | 31 to 189 | 21 to 26 | 18 to 21 | 36 to 59 | 136 to 250 | 42 to 102 |
+| `limp`, from 2 s on | 24 to 41 | 22 to 24 | 17 to 18 | 37 to 38 | 76 to 229 | 46 to 119 |
+| `kill` | 40 to 289 | 31 to 42 | 21 to 30 | 80 to 134 | 191 to 291 | 116 to 145 |
+| 120 forks a second | 54 to 96 | 34 to 45 | 24 to 28 | 56 to 79 | 175 to 377 | 104 to 294 |
+
+**The warming is not free.** In the calm seconds 40 to 50 of a load, six runs cost 762 to 818 µs a commit against 590 to 704, of which the compilers had 80 more. Two of the six had an edit p99 of 45 and 167 ms there, where the worst had been 35; I did not trace them.
+Nodes that have rehearsed pay none of this.
+
 ## What stands in the way
 
 - **Cold code** where all clients are in Python, and in a busy leader's first half minute.

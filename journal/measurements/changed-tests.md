@@ -738,7 +738,7 @@ A model that wrote none of these changes read them all.
 | `QuietShardReadsTest.aStrongReadWaitsForItsProofAndItsEntryTogether` | One follower is down | As strict. With all voters up, most such reads now need no entry |
 | `WideCommitTest.aForkCallsNodesAndNotShards` | The second fork comes after 2.3 s, and not 0.3 | As strict. In a stream it now makes none of the calls that the test counts |
 | `Night.watchForLostLeaders` | It compares leaders with the newest catalog, and not with one that is up to 50 ms old | The test was wrong. It took a handover that the controller had asked for 17 ms earlier for a lost leader, on seed 7 of `thriceTheCapacityIsOfferedToColdNodes` |
-| `HotForksTest.placementSettlesSoon...` | Three seeds at a time, up to 12, until one fails. It was 3 in all. Its mark also names a fork that is divided needlessly | Stricter. Three seeds could all pass by chance, and the second failure has the same cause |
+| `HotForksTest.placementSettlesSoon...` | Three seeds at a time, up to 12, until one fails. It was 3 in all. Its mark also names a fork that is divided needlessly | Stricter in its seeds, three of which could all pass by chance. Looser in its mark, which excuses a second assertion that fails from the same cause |
 | `EntityImageTest.aHolderThatComesToLeadForks...` | The forks get a load | The promise changed. It now also demands that the part stays while they are idle |
 | `EntityImageTest.withoutContent` | A read without content must also give the content's size | Stricter. Replies have gained that field |
 
