@@ -51,6 +51,7 @@ The first version's tests had never failed, and its list of gaps did not have th
 | Caches were dropped only if the shard's highest stamp of a load rose. Of two loads on one shard, the one that opened first and ended last left stale rows and index lists | Dropped whenever a load ends | `twoLoadsOnOneShardEndInTheOtherOrder` |
 | A load refused a merge's hold, but a merge did not refuse a load's. Only the merge's own reads kept its pieces from being erased by an undoing | The leader refuses it | `largeMergeAndLoadNeverBothWrite` |
 | A catalog that was put back to the check would undo the sealed shards and leave those that had shown the load: half a load, with no sign | The fifth rule | `LoadRecoveryTest` |
+| Found later, by an independent test: a fork looked empty while its parent's load or large merge had yet to store rows below the fork point. Loading it then mixed two entities of one id | Such a parent counts as in use | `forkIsNotEmptyWhile…`, which failed first |
 | A replica that lacked a run erased its whole state, with the shard's other branches | The third rule | `replicaThatLacksRowsKeeps…` |
 | After a load longer than retention, unlinked entities were collected at once | `Branch.loaded_at` makes them young. It counts by the swept branch's retention: by that of the loaded one, the benchmark's long retention on `main` would have stopped all sweeps of its forks | `loadThatOutlastsRetention…`, which fails without it |
 | Rows were pushed, so any number of gateways could fill a node's heap, and overtaken calls were in no account | Nodes fetch; an offer ends with its call | Real processes in 512 MiB |

@@ -1,5 +1,11 @@
 package org.branchgraph.sim.sync;
 
+import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.shard.route.LayerStates;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.shard.LayerState;
+import org.branchgraph.core.shard.LayerHold;
+import org.branchgraph.api.LoadState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.branchgraph.sim.sync.LoadByFilesTest.assertSameAsTwin;
@@ -138,6 +144,29 @@ class LoadRecoveryTest {
             world.sleep(5);
           }
           assertSameAsTwin(site, before, stamp);
+        });
+  }
+
+  @Test
+  void forkIsNotEmptyWhileItsParentHasYetToStoreAMerge() {
+    Seeds.run(
+        1,
+        world -> {
+          Site site = new Site(world, SimSpec.of(3).withShards(2, 1));
+          int main = site.branch("main").id();
+          // The shards as a large merge leaves them between its decision and its first piece.
+          LayerHold.Builder hold = LayerHold.newBuilder().setEpoch(1);
+          hold.setPhase(LayerHold.Phase.DECIDED).setReadableUntil(site.branch("main").latestStamp());
+          site.branch("main").fork("wet");
+          LayerState held = LayerState.newBuilder().setLayer(main).setHold(hold).build();
+          SimNode node = site.cluster.node(0);
+          Lane lane = node.gateway().lane();
+          Router router = node.gateway().router();
+          world.lane().on(lane, () -> LayerStates.tell(router, held, lane.deadline(5000))).await();
+
+          LoadState state = new BulkLoad(site.client.remote(), "wet", "job").begin("");
+
+          assertThat(state.getRefusal().getBranchInUse()).isTrue();
         });
   }
 

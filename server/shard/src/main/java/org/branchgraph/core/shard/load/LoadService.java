@@ -1,5 +1,6 @@
 package org.branchgraph.core.shard.load;
 
+import org.branchgraph.core.shard.state.LayerHolds;
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
@@ -121,8 +122,7 @@ public final class LoadService {
     int layer = command.getLayer();
     LoadAnswer.Builder answer = LoadAnswer.newBuilder();
     switch (command.getStep()) {
-      // A busy branch may never be without prepares, and is not worth waiting for.
-      case ASK -> answer.setInUse(hasPrepares(replica, layer) || holdsData(replica, layer));
+      case ASK -> answer.setInUse(isInUse(replica, layer, command.getReadableUntil()));
       case RECALL -> answer.setShownAt(shownAt(replica.state().layer(layer).getLoad(), command));
       case HOLD -> answer.setInUse(log(replica, command).getEpoch() != command.getEpoch());
       case OPEN -> answer.setInUse(!open(replica, command));
@@ -171,6 +171,16 @@ public final class LoadService {
     log(replica, command);
     requireOpen(replica, layer, command.getEpoch());
     return true;
+  }
+
+  /**
+   * A busy branch may never be without prepares, and is not worth waiting for. Under a hold below
+   * the fork point, the rows of a merge or load may be still to come.
+   */
+  private boolean isInUse(Replica replica, int layer, long forkedAt) {
+    return hasPrepares(replica, layer)
+        || LayerHolds.readableUntil(replica.state().layer(layer)) < forkedAt
+        || holdsData(replica, layer);
   }
 
   private static boolean hasPrepares(Replica replica, int layer) {

@@ -49,7 +49,7 @@ public final class LayerHolds {
   }
 
   /** The stamp above which the layer may have part of a commit. */
-  static long readableUntil(LayerState state) {
+  public static long readableUntil(LayerState state) {
     long until = state.getHold().getReadableUntil();
     long besideLoad = isLoading(state) ? state.getLoad().getReadableUntil() : Long.MAX_VALUE;
     return until == 0 ? besideLoad : Math.min(until, besideLoad);

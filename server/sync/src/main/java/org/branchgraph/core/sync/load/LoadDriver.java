@@ -194,8 +194,10 @@ public final class LoadDriver {
   private void open(LoadJob job, Branch branch, Deadline deadline) {
     // A branch that is in use must not be held, even briefly.
     boolean inUse = false;
+    LoadCommand.Builder ask = command(job, Step.ASK);
     for (Branch each = branch; each != null; each = catalog.view().branch(each.getParent())) {
-      inUse = inUse || isInUse(command(job, Step.ASK).setLayer(each.getId()), deadline);
+      inUse = inUse || isInUse(ask.setLayer(each.getId()), deadline);
+      ask.setReadableUntil(each.getForkedAt());
     }
     if (!inUse && !isInUse(command(job, Step.HOLD), deadline)) {
       long stamp = chooseStamp(job, branch, deadline);
