@@ -1,11 +1,5 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.core.shard.route.Router;
-import org.branchgraph.core.shard.route.LayerStates;
-import org.branchgraph.core.runtime.Lane;
-import org.branchgraph.core.shard.LayerState;
-import org.branchgraph.core.shard.LayerHold;
-import org.branchgraph.api.LoadState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.branchgraph.sim.sync.LoadByFilesTest.assertSameAsTwin;
@@ -20,7 +14,13 @@ import static org.branchgraph.sim.sync.LoadByFilesTest.spool;
 import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.api.Edit;
+import org.branchgraph.api.LoadState;
 import org.branchgraph.core.catalog.Quarantine;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.shard.LayerHold;
+import org.branchgraph.core.shard.LayerState;
+import org.branchgraph.core.shard.route.LayerStates;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.pump.BulkLoad;
 import org.branchgraph.pump.LoadSpool;
 import org.branchgraph.sim.Seeds;
@@ -156,7 +156,8 @@ class LoadRecoveryTest {
           int main = site.branch("main").id();
           // The shards as a large merge leaves them between its decision and its first piece.
           LayerHold.Builder hold = LayerHold.newBuilder().setEpoch(1);
-          hold.setPhase(LayerHold.Phase.DECIDED).setReadableUntil(site.branch("main").latestStamp());
+          hold.setPhase(LayerHold.Phase.DECIDED)
+              .setReadableUntil(site.branch("main").latestStamp());
           site.branch("main").fork("wet");
           LayerState held = LayerState.newBuilder().setLayer(main).setHold(hold).build();
           SimNode node = site.cluster.node(0);

@@ -1,6 +1,5 @@
 package org.branchgraph.core.shard.load;
 
-import org.branchgraph.core.shard.state.LayerHolds;
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
@@ -34,6 +33,7 @@ import org.branchgraph.core.shard.Replicas;
 import org.branchgraph.core.shard.ShardLoad;
 import org.branchgraph.core.shard.ShardLoad.Phase;
 import org.branchgraph.core.shard.leader.ShardLeader;
+import org.branchgraph.core.shard.state.LayerHolds;
 import org.branchgraph.core.shard.state.LoadRuns;
 import org.branchgraph.core.shard.state.MetaKeys;
 import org.branchgraph.core.store.Column;
