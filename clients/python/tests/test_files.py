@@ -7,6 +7,7 @@ import random
 from pathlib import Path
 from typing import Any
 
+import pandas as pd
 import pytest
 from cluster import Cluster
 
@@ -190,3 +191,22 @@ def test_the_command_line_makes_the_same_chunks(
     assert saved.read_bytes() == data[7 : 2 * MIB + 9]
     assert cluster.ask("get", "dem", "--content", str(saved), *on)["content_bytes"] == len(data)
     assert saved.read_bytes() == data
+
+
+@pytest.mark.parametrize("change", ["f = {name: 'x'}", "f = g", "f += g"])
+def test_setting_all_props_leaves_a_file_whole(branch: Branch, change: str) -> None:
+    write(branch, "f", noise(3 * MIB))
+    write(branch, "g", noise(2 * MIB, 1))
+    branch.query("MATCH (f {`~id`: 'f'}), (g {`~id`: 'g'}) SET " + change)
+    assert read(branch, "f") == noise(3 * MIB)
+
+
+@pytest.mark.parametrize("size", [2 * MIB, None])
+def test_a_file_with_another_size_than_its_chunks_is_refused(branch: Branch, size: Any) -> None:
+    write(branch, "f", noise(3 * MIB))
+    stamp = branch.write_frame(pd.DataFrame({"~size": [size]}, ["f"]))
+    with pytest.raises(NotFound, match="revert that commit"):
+        read(branch, "f")
+    assert stamp is not None
+    branch.revert(stamp)
+    assert read(branch, "f") == noise(3 * MIB)

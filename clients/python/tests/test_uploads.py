@@ -4,6 +4,7 @@ import signal
 import subprocess
 import sys
 from collections.abc import Iterator
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -79,3 +80,18 @@ def test_no_chunk_is_lost_or_leaked(cluster: Cluster, db: Database) -> None:
     assert np.array_equal(zarr.open_array(for_array.store("results"), mode="r")[:], values)
     await_collection(cluster, abandoned, staying)
     assert read(abandoned, "stays") == noise(2 * MIB)
+
+
+def test_an_open_file_outlasts_retention(cluster: Cluster, db: Database) -> None:
+    branch = db.branch("main").fork("reader")
+    write(branch, "dem", noise(3 * MIB))
+
+    def has_expired() -> None:
+        with suppress(branchgraph.Expired), branch.transaction(at=later) as tx:
+            raise AssertionError(tx.get("dem"))
+
+    with branch.open("dem") as file:
+        later = write(branch, "dem", b"new")
+        eventually(has_expired, AssertionError)
+        cluster.ask("gc", "run")
+        assert file.read() == noise(3 * MIB)

@@ -37,6 +37,7 @@
 | [ctrl-c-hangs-exit](ctrl-c-hangs-exit.md) | Ctrl-C in `commit_async` hung the exit |
 | [dead-node-hides-refusal](dead-node-hides-refusal.md) | A dead node's "connection refused" hid a live node's reason |
 | [extreme-timeouts](extreme-timeouts.md) | Very long and very short timeouts failed |
+| [file-read-with-the-wrong-size](file-read-with-the-wrong-size.md) | A large file was read as its note, or cut short, after its props were set |
 | [fork-after-two-nodes-hang](fork-after-two-nodes-hang.md) | A fork's outcome was unknown after two nodes hung and restarted |
 | [forked-child-hangs-on-transaction](forked-child-hangs-on-transaction.md) | A forked worker hung on its parent's open transaction |
 | [frame-after-a-join](frame-after-a-join.md) | A joined frame turned integers among doubles into doubles |
@@ -62,6 +63,7 @@
 | [many-branches-read-in-a-callback](many-branches-read-in-a-callback.md) | Reading a query of many branches in a callback hung the Java client |
 | [naive-pandas-timestamp](naive-pandas-timestamp.md) | A `pandas.Timestamp` without a zone raised `TypeError` |
 | [new-client-waits-for-frozen-node](new-client-waits-for-frozen-node.md) | A new client got no weak read beside a frozen node |
+| [open-file-expires](open-file-expires.md) | An open file could not be read once its stamp had passed retention |
 | [outcome-from-a-worker](outcome-from-a-worker.md) | A worker's OutcomeUnknown could never be resolved |
 | [pickled-branch-grows](pickled-branch-grows.md) | Handing N scenarios to workers cost N squared |
 | [pickled-error-holds-the-token](pickled-error-holds-the-token.md) | A pickled `OutcomeUnknown` held the token |

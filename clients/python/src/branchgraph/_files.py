@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 
 from branchgraph import _chunks
 from branchgraph._chunks import Chunk, Upload
-from branchgraph._errors import Error, InvalidArgument, NotFound
+from branchgraph._errors import Error, Expired, InvalidArgument, NotFound
 from branchgraph.v1.files_pb2 import EditChunks, PrepareChunks, Slot
 from branchgraph.v1.transactions_pb2 import Get, Request
 
@@ -225,9 +225,17 @@ class _Reader(io.RawIOBase):
     def _fetch(self, number: int) -> bytes:
         start = number * self._block_bytes
         end = start + self._block_bytes
-        return _chunks.at_stamp(
-            self._branch, self._stamp, lambda tx: tx.read_content(self.name, start, end)
-        )
+        try:
+            return _chunks.at_stamp(
+                self._branch, self._stamp, lambda tx: tx.read_content(self.name, start, end)
+            )
+        except Expired as expired:  # No new transaction may begin there, but the open one goes on.
+            if self._hold is None:
+                raise
+            try:
+                return self._hold.read_content(self.name, start, end)
+            except InvalidArgument:  # It has ended, as with its node.
+                raise expired from None
 
     def close(self) -> None:
         super().close()

@@ -70,7 +70,13 @@ public final class FileInput implements SeekableByteChannel {
       return Futures.await(() -> blocks.firstEntry().getValue());
     } catch (BranchgraphException error) {
       blocks.clear();
-      throw error;
+      if (!(error instanceof ExpiredException)) {
+        throw error;
+      }
+      // No new transaction may begin at that stamp, but the open one goes on.
+      ByteString block = hold.readContent(id, number * Chunks.BYTES, (number + 1) * Chunks.BYTES);
+      blocks.put(number, CompletableFuture.completedFuture(block));
+      return block;
     }
   }
 

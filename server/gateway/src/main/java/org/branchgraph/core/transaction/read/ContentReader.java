@@ -89,7 +89,11 @@ public final class ContentReader {
     } else if (content.data() != null) {
       data = data.concat(content.data().substring((int) start, (int) end));
     } else if (content.partSize() < 0) {
-      append(part(content, Chunks.FILE_SLOT), start, end, depth + 1);
+      Content top = part(content, Chunks.FILE_SLOT);
+      if (top.size() != content.size()) {
+        throw damaged();
+      }
+      append(top, start, end, depth + 1);
     } else {
       long each = content.partSize();
       for (long i = start / each; i * each < end && data.size() < REPLY_BYTES; i++) {
@@ -110,7 +114,7 @@ public final class ContentReader {
 
   private Failure damaged() {
     return NOT_FOUND.because(
-        "the links to the chunks of '%s' were edited or imported over; revert that commit"
+        "the size of '%s' or the links to its chunks were edited or imported over; revert that commit"
             .formatted(request.getId()));
   }
 
@@ -142,6 +146,9 @@ public final class ContentReader {
       }
     }
     List<Prop> props = stored.equals(Slots.STAND_IN) ? Records.props(body) : List.of();
+    if (stored.equals(Slots.STAND_IN) && Slots.size(props) < 0 && chunkIn(id, Chunks.FILE_SLOT) != null) {
+      throw damaged();
+    }
     return Slots.size(props) < 0
         ? new Content(id, stored.getSize(), bytes, -1)
         : new Content(id, Slots.size(props), null, Slots.number(props, Chunks.PART_SIZE));

@@ -1,5 +1,6 @@
 package org.branchgraph.core.query.run;
 
+import org.branchgraph.core.graph.Slots;
 import static org.branchgraph.core.query.value.Null.NULL;
 
 import com.google.common.collect.Iterables;
@@ -173,6 +174,10 @@ record Writing(Context context, RowLayout input) {
           GraphFunctions.props(subject, context.environment())
               .keySet()
               .forEach(name -> props.putIfAbsent(name, NULL));
+        }
+        if (subject instanceof NodeValue) {
+          // These describe the node's own chunks, which stay as its content does.
+          props.keySet().removeIf(Slots::isLayout);
         }
         props.forEach((name, value) -> set(subject, name, value));
       }
