@@ -146,7 +146,9 @@ public final class ContentReader {
       }
     }
     List<Prop> props = stored.equals(Slots.STAND_IN) ? Records.props(body) : List.of();
-    if (stored.equals(Slots.STAND_IN) && Slots.size(props) < 0 && chunkIn(id, Chunks.FILE_SLOT) != null) {
+    if (stored.equals(Slots.STAND_IN)
+        && Slots.size(props) < 0
+        && chunkIn(id, Chunks.FILE_SLOT) != null) {
       throw damaged();
     }
     return Slots.size(props) < 0

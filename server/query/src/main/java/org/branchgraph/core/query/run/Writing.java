@@ -1,6 +1,5 @@
 package org.branchgraph.core.query.run;
 
-import org.branchgraph.core.graph.Slots;
 import static org.branchgraph.core.query.value.Null.NULL;
 
 import com.google.common.collect.Iterables;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import org.branchgraph.core.graph.Slots;
 import org.branchgraph.core.query.check.QueryChecker;
 import org.branchgraph.core.query.error.Position;
 import org.branchgraph.core.query.error.QueryError;
