@@ -736,6 +736,7 @@ A model that wrote none of these changes read them all.
 | Test | Change | Verdict |
 | --- | --- | --- |
 | `QuietShardReadsTest.aStrongReadWaitsForItsProofAndItsEntryTogether` | One follower is down | As strict. With all voters up, most such reads now need no entry |
+| `LocalClusterTest`'s search for secrets | It passes over a file that a running node has just renamed | As strict. It had failed once on `flushed.new` |
 | `WideCommitTest.aForkCallsNodesAndNotShards` | The second fork comes after 2.3 s, and not 0.3 | As strict. In a stream it now makes none of the calls that the test counts |
 | `Night.watchForLostLeaders` | It compares leaders with the newest catalog, and not with one that is up to 50 ms old | The test was wrong. It took a handover that the controller had asked for 17 ms earlier for a lost leader, on seed 7 of `thriceTheCapacityIsOfferedToColdNodes` |
 | `HotForksTest.placementSettlesSoon...` | Three seeds at a time, up to 12, until one fails. It was 3 in all. Its mark also names a fork that is divided needlessly | Stricter in its seeds, three of which could all pass by chance. Looser in its mark, which excuses a second assertion that fails from the same cause |

@@ -8,8 +8,12 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -292,15 +296,28 @@ class LocalClusterTest {
 
   private void assertSecretsAreKept(LocalCluster cluster) throws IOException {
     String token = Config.load(cluster.clientConfig()).token();
-    try (Stream<Path> files = Files.walk(dir)) {
-      for (Path file : files.filter(Files::isRegularFile).toList()) {
-        if (file.toString().matches(".*(client\\.json|\\.token|-key\\.pem)")) {
-          assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
-              .isEqualTo("rw-------");
-        } else if (file.startsWith(dir.resolve("logs"))) {
-          assertThat(Files.readString(file)).doesNotContain(token);
-        }
-      }
-    }
+    Files.walkFileTree(
+        dir,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes unused)
+              throws IOException {
+            if (file.toString().matches(".*(client\\.json|\\.token|-key\\.pem)")) {
+              assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                  .isEqualTo("rw-------");
+            } else if (file.startsWith(dir.resolve("logs"))) {
+              assertThat(Files.readString(file)).doesNotContain(token);
+            }
+            return FileVisitResult.CONTINUE;
+          }
+
+          /** Running nodes rename and delete files meanwhile. */
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException e) throws IOException {
+            return e instanceof NoSuchFileException
+                ? FileVisitResult.CONTINUE
+                : super.visitFileFailed(file, e);
+          }
+        });
   }
 }
