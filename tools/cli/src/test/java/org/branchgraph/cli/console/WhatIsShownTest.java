@@ -145,6 +145,13 @@ class WhatIsShownTest {
   }
 
   @Test
+  void aHistogramCountsARoundNumberInTheBarThatBeginsThere() {
+    ask("branch=main", "UNWIND range(0, 29) AS i RETURN i / 10.0 AS level", "30 rows");
+    browser.click("option[value=histogram]");
+    assertThat(browser.count(".plot .bar[data-rows='1']")).isEqualTo(30);
+  }
+
+  @Test
   void aQueryOfAGlobIsPlottedAndSaved(@TempDir Path folder) throws IOException {
     List<Branch> forks = db.branch("main").forkMany(List.of("s-1", "s-2", "s-10"));
     forks.forEach(fork -> run(fork, "MATCH (r:Reach) SET r.flow = r.km * " + fork.name().length()));

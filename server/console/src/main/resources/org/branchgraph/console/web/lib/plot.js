@@ -93,9 +93,11 @@ function lines(series, xTitle, yTitle, overTime) {
 function histogram(numbers, title) {
   const [least, most] = extent(numbers);
   const width = roundStep((most - least) / BARS);
-  const first = Math.floor(least / width);
-  const counts = new Array(Math.floor(most / width) - first + 1).fill(0);
-  numbers.forEach((number) => counts[Math.floor(number / width) - first]++);
+  // In binary, 0.3 / 0.1 is just under 3.
+  const barOf = (number) => Math.floor(Number((number / width).toPrecision(15)));
+  const first = barOf(least);
+  const counts = new Array(barOf(most) - first + 1).fill(0);
+  numbers.forEach((number) => counts[barOf(number) - first]++);
   const edge = (i) => (first + i) * width;
   return frame([edge(0), edge(counts.length)], [0, Math.max(...counts)], title, 'rows', false, (x, y) =>
     counts.map((rows, i) =>
