@@ -1,5 +1,6 @@
 """Which node the client asks, and how, as seen by stub nodes."""
 
+import pickle
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -225,3 +226,16 @@ def test_a_node_that_is_shut_out_gets_no_token_until_a_later_list_lacks_it(
     greet(later)
     greet(retired)
     assert retired.sessions == 1
+
+
+def test_a_closed_client_still_knows_who_is_shut_out(stubs: list[Stub]) -> None:
+    informed, retired = stubs[:2]
+    informed.shut_out = ShutOutNodes(catalog_version=7, client_addresses=[retired.address])
+    branch = led_by_first(stubs[:2])
+    nodes = branch._nodes
+    nodes._by_address[informed.address].session().await_greeting(time.monotonic() + 60, 60)
+    nodes.close()
+
+    assert pickle.loads(pickle.dumps(nodes)).is_shut_out(retired.address)
+    with nodes.even_if_closed() as stand_in:
+        assert stand_in.is_shut_out(retired.address)

@@ -27,3 +27,5 @@ A program whose `client.json` still lists the host, and which dials it first, ha
 `RetiredKeyTest.aClientThatHasHeardFromTheClusterSendsItsTokenToNoKeyThatIsShutOut` had been marked as failing, and Python's `test_a_node_that_is_shut_out_gets_no_token_until_a_later_list_lacks_it` has the versions.
 
 **Test.** `RetiredKeyTest` on real processes, and `TransportTest.aRetiredKeyNeitherSendsNorReceivesButIsToldSo`. In `ShutOutNodesTest`, `onceItHasStoppedNeitherACancelNorAnOutageOfTheCatalogLetsTheKeyIn` and `aKeyStaysInServiceWhileItsRetiredNodeRuns`.
+
+**A gap in that fix**, found by a model in review: `resolve` on a closed client makes a new one, which did not know the list and followed the branch's last route. It now inherits the list, in Python also through a pickle (`OutcomesTest.aCommitIsNotResolvedThroughANodeThatIsShutOut`, `test_a_closed_client_still_knows_who_is_shut_out`).

@@ -169,7 +169,7 @@ class Nodes:
         Errors end up in logs and job queues, so it lacks the token.
         """
         config = replace(self.config.without_token(), nodes=self._trusted())
-        return Nodes, (config,), {"closed": True}
+        return Nodes, (config,), {"closed": True, "_shut_out": self._shut_out}
 
     def _trusted(self) -> tuple[str, ...]:
         return tuple(each for each in list(self._by_address) if not self.is_shut_out(each))
@@ -263,6 +263,7 @@ class Nodes:
             yield self
             return
         stand_in = Nodes(replace(self.config.with_token(), nodes=self._trusted()))
+        stand_in._shut_out = self._shut_out  # A branch's route may still name such a node.
         try:
             yield stand_in
         finally:

@@ -96,12 +96,14 @@ public final class Database implements AutoCloseable {
    * @param retryClock decides when a call stops trying; never behind {@link System#nanoTime}
    */
   Database(Config config, Ticker retryClock) {
+    this(config, retryClock, new ShutOutList());
+  }
+
+  private Database(Config config, Ticker retryClock, ShutOutList shutOut) {
     this.config = config;
     this.retryClock = retryClock;
     this.timeoutNanos = config.timeout().toNanos();
     this.loops = new Loops(config.nodes().size() * config.streams());
-
-    var shutOut = new ShutOutList();
     this.pools =
         Stream.generate(() -> new Nodes(config, loops::next, this::heardOf, shutOut))
             .limit(config.streams())
@@ -498,7 +500,9 @@ public final class Database implements AutoCloseable {
                 config.ca(),
                 config.pinned(),
                 config.timeout(),
-                1));
+                1),
+            retryClock,
+            pool.shutOut());
     return question
         .apply(standIn)
         .whenCompleteAsync((outcome, error) -> standIn.close(), Futures.RETRIES);

@@ -69,6 +69,24 @@ class OutcomesTest {
   }
 
   @Test
+  void aCommitIsNotResolvedThroughANodeThatIsShutOut() {
+    first.shutOut = List.of(second.address());
+    first.script =
+        request ->
+            problem(request.hasCommit() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.EXPIRED)
+                .setBetterNode(second.address());
+    Branch main = connect(Duration.ofMinutes(1), first.address());
+    var unknown =
+        catchThrowableOfType(
+            OutcomeUnknownException.class, () -> main.run(Isolation.WEAK, OutcomesTest::write));
+    db.close();
+    first.script = request -> committed(3);
+
+    assertThat(unknown.resolve()).hasValue(3);
+    assertThat(second.sessionsOpened.availablePermits()).isZero();
+  }
+
+  @Test
   void aCommitThatIsTooHeavyIsRefusedOnceAndOthersLoseOnlyTheirNode() {
     first.script =
         request ->

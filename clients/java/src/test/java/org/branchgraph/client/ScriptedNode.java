@@ -51,6 +51,7 @@ final class ScriptedNode implements AutoCloseable {
   volatile boolean cold;
   volatile List<String> peers = List.of();
   volatile List<String> partners = List.of();
+  volatile List<String> shutOut = List.of();
   private volatile boolean frozen;
   private final Server server;
   private final SharedPort port;
@@ -108,6 +109,9 @@ final class ScriptedNode implements AutoCloseable {
             .setQueuedMillis(hasNoQueueOnce.getAndSet(false) ? 0 : queuedMillis)
             .addAllNodes(peers)
             .addAllPartners(partners);
+    if (!shutOut.isEmpty()) {
+      replies.getShutOutBuilder().setCatalogVersion(1).addAllClientAddresses(shutOut);
+    }
     for (Request request : requests.getRequestsList()) {
       received.add(request);
       if (!requests.getPatient()) {
