@@ -29,6 +29,7 @@
 | [files-differ-from-their-list](files-differ-from-their-list.md) | A table with leftover or missing parts was imported as whole |
 | [first-row-misjudged](first-row-misjudged.md) | A table's first row was dropped as a format row, or loaded although it held units |
 | [folder-parts-skipped](folder-parts-skipped.md) | Parts of a folder were skipped silently |
+| [fork-of-a-held-branch](fork-of-a-held-branch.md) | A fork could inherit a load that was not decided |
 | [gap-in-a-csv-list](gap-in-a-csv-list.md) | A gap in a list of numbers shifted the series |
 | [gzip-rest-dropped](gzip-rest-dropped.md) | Rows after a gzip member were dropped |
 | [hand-made-link-with-key-0](hand-made-link-with-key-0.md) | `--replace` removes a user's link whose key is `0` |

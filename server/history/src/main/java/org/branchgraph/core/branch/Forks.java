@@ -131,8 +131,22 @@ public record Forks(Catalog catalog, Clock clock, Router router, Views views, Vi
       requireKept(update, asked.getId(), parent.getId(), point.stamp());
       Quotas.takeBranches(
           update, caller.user(), request.getNamesList().contains("") ? 0 : request.getNamesCount());
-      return add(update, mortal, request.getNamesList(), tries.getAndIncrement());
+      Receipt.Builder forks = add(update, mortal, request.getNamesList(), tries.getAndIncrement());
+      // Last, since whoever joins others' work learns from a name that is taken.
+      requireBelowLoad(update, parent.getId(), point.stamp());
+      return forks;
     };
+  }
+
+  /** Nobody could read such a fork, or know what it has, until the load is decided. */
+  private static void requireBelowLoad(Catalog.Update update, int parent, long stamp) {
+    if (update.branch(parent) instanceof Branch row
+        && row.getLoading()
+        && stamp > Math.max(row.getReadableUntil(), row.getForkedAt())) {
+      throw UNAVAILABLE.because(
+          "an import is loading '%s'; wait for its end, or fork an earlier stamp"
+              .formatted(row.getName()));
+    }
   }
 
   private void overtake(

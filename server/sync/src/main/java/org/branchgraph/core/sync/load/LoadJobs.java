@@ -87,16 +87,23 @@ public final class LoadJobs {
     return LoadRefusal.newBuilder().setMessage(message);
   }
 
-  /** Also keeps the branch's weak reads below the load's stamp for as long as it is undecided. */
+  /**
+   * Also keeps the branch's weak reads and forks below the load's stamp for as long as it is
+   * undecided.
+   */
   static LoadJob put(Catalog.Update update, LoadJob.Builder changed) {
     LoadJob job = changed.build();
     update.put(TABLE, Integer.toString(job.getLayer()), job);
     long stamp = job.getState().getStamp();
-    if (stamp != 0 && branchOf(update, job) instanceof Branch branch) {
-      if (isUndecided(job) && branch.getReadableUntil() == 0) {
-        update.put(branch.toBuilder().setReadableUntil(stamp - 1));
-      } else if (!isUndecided(job) && branch.getReadableUntil() == stamp - 1) {
-        update.put(branch.toBuilder().clearReadableUntil());
+    if (branchOf(update, job) instanceof Branch branch) {
+      Branch.Builder row = branch.toBuilder().setLoading(isUndecided(job));
+      if (stamp != 0 && isUndecided(job) && branch.getReadableUntil() == 0) {
+        row.setReadableUntil(stamp - 1);
+      } else if (stamp != 0 && !isUndecided(job) && branch.getReadableUntil() == stamp - 1) {
+        row.clearReadableUntil();
+      }
+      if (!row.build().equals(branch)) {
+        update.put(row);
       }
     }
     return job;
