@@ -1,15 +1,5 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.sim.client.ClientError;
-import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.api.BranchesGrpc;
-import org.branchgraph.api.ForkRequest;
-import org.branchgraph.api.ErrorCode;
-import org.branchgraph.pump.BulkLoad;
-import org.branchgraph.sim.client.SimBranch;
-import org.branchgraph.pump.LoadSpool;
-import org.junit.jupiter.api.Test;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.sync.LoadByFilesTest.begin;
 import static org.branchgraph.sim.sync.LoadByFilesTest.commit;
@@ -18,6 +8,17 @@ import static org.branchgraph.sim.sync.LoadByFilesTest.play;
 import static org.branchgraph.sim.sync.LoadByFilesTest.rows;
 import static org.branchgraph.sim.sync.LoadByFilesTest.send;
 import static org.branchgraph.sim.sync.LoadByFilesTest.spool;
+
+import java.util.List;
+import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.ForkRequest;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.pump.BulkLoad;
+import org.branchgraph.pump.LoadSpool;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimBranch;
+import org.junit.jupiter.api.Test;
 
 class ForkDuringLoadTest {
   @Test
