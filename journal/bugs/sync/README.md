@@ -40,6 +40,7 @@
 | [keep-trusts-a-damaged-chain](keep-trusts-a-damaged-chain.md) | `--keep` removes the last sound chain when the newer one is damaged |
 | [keep-trusts-a-slow-clock](keep-trusts-a-slow-clock.md) | `--keep` removes a fresh chain that was made under a slow clock |
 | [keep-trusts-one-clock](keep-trusts-one-clock.md) | `--keep` under a clock that is far ahead removes fresh backups |
+| [labels-beyond-the-limit-stop-all-syncs](labels-beyond-the-limit-stop-all-syncs.md) | Labels beyond a partner's limit stopped all syncs |
 | [large-versions-unrestorable](large-versions-unrestorable.md) | A prop that differed at many forks or tags made a backup unrestorable |
 | [late-partner-diverts-chunks](late-partner-diverts-chunks.md) | A partner that was merely late sent chunks through the command |
 | [leftovers-keep-the-repository-full](leftovers-keep-the-repository-full.md) | Once a failed backup has filled the repository, all later ones fail |

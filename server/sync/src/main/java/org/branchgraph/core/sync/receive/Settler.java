@@ -145,9 +145,25 @@ public final class Settler {
     return result.build();
   }
 
+  /** Labels that this cluster has no room for must fail only the syncs that bring them. */
   private boolean publish() {
-    List<Arrival> complete =
-        unstuck(each -> each.isWritable() && Arrival.gaps(each.written()).isEmpty());
+    Predicate<Arrival> isComplete =
+        each -> each.isWritable() && Arrival.gaps(each.written()).isEmpty();
+    try {
+      return publish(unstuck(isComplete));
+    } catch (Failure failure) {
+      if (failure.kind() != INVALID_ARGUMENT || some(isComplete.and(this::bringsOthersLabels)).isEmpty()) {
+        throw failure;
+      }
+      return publish(unstuck(isComplete.and(each -> !bringsOthersLabels(each))));
+    }
+  }
+
+  private boolean bringsOthersLabels(Arrival arrival) {
+    return arrival.run().getLabelsCount() > 0 && !awaited.contains(arrival.run().getBranch());
+  }
+
+  private boolean publish(List<Arrival> complete) {
     if (complete.isEmpty()) {
       return false;
     }
