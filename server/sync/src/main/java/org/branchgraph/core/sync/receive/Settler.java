@@ -152,7 +152,8 @@ public final class Settler {
     try {
       return publish(unstuck(isComplete));
     } catch (Failure failure) {
-      if (failure.kind() != INVALID_ARGUMENT || some(isComplete.and(this::bringsOthersLabels)).isEmpty()) {
+      if (failure.kind() != INVALID_ARGUMENT
+          || some(isComplete.and(this::bringsOthersLabels)).isEmpty()) {
         throw failure;
       }
       return publish(unstuck(isComplete.and(each -> !bringsOthersLabels(each))));
