@@ -87,6 +87,8 @@ The first two were found by reading the code, after the seeded comparison had pa
 | `scan`, and DuckDB | 3.2, 2.4, 2.5 | 4.9 to 2.9 | 3.3 |
 | A plain query on each fork, and DuckDB | 3.6, 2.8, 2.8 | 4.5 to 3.0 | 3.7 |
 
+Straight after loading forks of one stamp, on the same busy machine, `across` took 2.8, 1.8 and 1.6 s, a scan with DuckDB 2.7, 2.2 and 1.8, and that with DuckDB held to three threads 2.0, 1.7 and 1.9. The greatest peak of each fork took 0.9 s.
+
 | Change | By itself |
 | --- | --- |
 | A plain query of columns takes the scan's path | 26, 7.8 and 7.4 s became 3.8, 2.6 and 2.7 |

@@ -210,3 +210,12 @@ def test_a_file_with_another_size_than_its_chunks_is_refused(branch: Branch, siz
     assert stamp is not None
     branch.revert(stamp)
     assert read(branch, "f") == noise(3 * MIB)
+
+
+def test_an_old_node_does_not_pass_the_note_off_as_the_file(
+    branch: Branch, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    write(branch, "f", noise(2 * MIB))
+    monkeypatch.setattr("branchgraph._transaction._content_size", lambda _: None)
+    with pytest.raises(InvalidArgument, match="too old"):
+        branch.run(lambda tx: tx.get("f", content=True))

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, NamedTuple, TypeVar
 from branchgraph._errors import Expired, InvalidArgument, OutcomeUnknown, Unavailable
 from branchgraph._nodes import backoff
 from branchgraph.v1.files_pb2 import ContentRange, EditChunks
+from branchgraph.v1.graph_pb2 import Entity
 from branchgraph.v1.transactions_pb2 import Edit, Request
 
 if TYPE_CHECKING:
@@ -155,7 +156,7 @@ def ask(
         wanted.end = end
     reply = tx._ask(request)
     if not reply.HasField("content"):
-        raise InvalidArgument("this node is too old to read ranges; upgrade it to release 0.6.0")
+        raise too_old()
     return reply.content
 
 
@@ -181,6 +182,14 @@ def _read_later(branch: "Branch", chunk: str, start: int, end: int | None) -> tu
     if found is None:
         raise lost()
     return found
+
+
+def is_stand_in(entity: Entity) -> bool:
+    return entity.content == STAND_IN and any(prop.name == SIZE for prop in entity.props)
+
+
+def too_old() -> InvalidArgument:
+    return InvalidArgument("this node is too old to read files and ranges; upgrade it to release 0.6.0")
 
 
 def lost() -> Expired:

@@ -175,7 +175,7 @@ class _Reader(io.RawIOBase):
             self.close()
             if entity is None:
                 raise NotFound(f"there is no file {id!r} on the branch {branch.name!r}")
-            raise InvalidArgument("this node is too old to read files; upgrade it to release 0.6.0")
+            raise _chunks.too_old()
         self._size = entity.content_size
         self._block_bytes = _chunks.BYTES if _chunks.SIZE in entity.props else self._size
 

@@ -146,6 +146,8 @@ class Transaction:
                     size = _content_size(found)
                     if content and size is not None:  # It is a file, which lies in chunks.
                         found.entity.content = self._whole_file(found.entity.id, size)
+                    elif content and _chunks.is_stand_in(found.entity):
+                        raise _chunks.too_old()
                     entities.append(_values.decode_entity(found.entity, content, outgoing, size))
                 else:
                     entities.append(None)
