@@ -189,7 +189,9 @@ def is_stand_in(entity: Entity) -> bool:
 
 
 def too_old() -> InvalidArgument:
-    return InvalidArgument("this node is too old to read files and ranges; upgrade it to release 0.6.0")
+    return InvalidArgument(
+        "this node is too old to read files and ranges; upgrade it to release 0.6.0"
+    )
 
 
 def lost() -> Expired:
