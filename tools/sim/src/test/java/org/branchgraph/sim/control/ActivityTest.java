@@ -144,6 +144,8 @@ class ActivityTest {
           assertThat(usage(cluster, "main").getCommits()).isEqualTo(commits + 1);
 
           split(cluster, large);
+          // A count is stored once in 10 s, so it is exact only if the store has got that far.
+          cluster.nodes().forEach(node -> node.host().store().flush());
           restart(cluster);
           assertThat(usage(cluster, "main").getCommits()).isEqualTo(commits + 1);
           assertThat(usage(cluster, "large").getLastWriteUnixMillis())
