@@ -76,6 +76,7 @@ final class Balancer {
                 && standIn.ready
                 && !NoisyHosts.isMuchQuieter(preferred, standIn)
                 && !plan.hasJustChanged(preferred)
+                && !plan.mayAwaitHandover(group)
                 && standIn.shardsAtWorkOn(standIn.lanes.laneOf(group.id())).stream()
                     .noneMatch(other -> other.isPacked() && standIn.isPreferredBy(other))
             : plan.isBusy() || group.isPacked();

@@ -16,6 +16,9 @@ public final class Cooldowns {
   private static final long AFTER_HANDOVER_NANOS = 60_000_000_000L;
   private static final long COLD_NANOS = Relief.WARMING_MILLIS * 1_000_000;
 
+  /** A stand-in waits 3 s before it gives way, and the reports take a round or two to show that. */
+  private static final long HANDOVER_NANOS = 6_000_000_000L;
+
   private final Map<Integer, Long> handedOverNanos = new HashMap<>();
   private final Map<String, Long> changedNanos = new HashMap<>();
   private final Map<String, Long> missedNanos = new HashMap<>();
@@ -41,6 +44,10 @@ public final class Cooldowns {
 
   boolean wasJustHandedOver(int shard) {
     return handedOverNanos.containsKey(shard);
+  }
+
+  boolean mayAwaitHandover(int shard) {
+    return handedOverNanos.get(shard) instanceof Long since && nowNanos - since < HANDOVER_NANOS;
   }
 
   boolean hasColdLeader(int shard) {

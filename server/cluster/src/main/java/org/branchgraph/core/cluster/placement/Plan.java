@@ -179,6 +179,11 @@ public final class Plan {
     return cooldowns.wasJustHandedOver(group.id());
   }
 
+  /** Whether its reported leader may be the one that was just asked to give way. */
+  boolean mayAwaitHandover(Census.Group group) {
+    return cooldowns.mayAwaitHandover(group.id());
+  }
+
   /** Whether its forks came to their leader so lately that they cost it more than they will. */
   boolean hasColdLeader(Census.Group group) {
     return cooldowns.hasColdLeader(group.id());
