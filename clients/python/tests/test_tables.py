@@ -273,16 +273,21 @@ def test_links_are_written_as_they_were_read(branch: Branch) -> None:
         copy.write_links(pd.DataFrame({"source": ["a"], "type": "near", "target": "nowhere"}))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a header does not say who set it")
+@pytest.mark.parametrize("type", ["Canal", "Reach"])
 @pytest.mark.parametrize("made_again", [False, True])
-def test_own_values_after_a_change_of_type(db: Database, branch: Branch, made_again: bool) -> None:
+def test_own_values_after_a_change_of_type(
+    db: Database, branch: Branch, made_again: bool, type: str
+) -> None:
+    branch.run(lambda tx: tx.create("c", "Reach", dict.fromkeys("pqrst", 1)))
+    branch.run(lambda tx: tx.set("c", {"r": 2, "s": 2}))
     fork = branch.fork(branch.name + "-fork")
     with fork.transaction() as tx:
         if made_again:
-            tx.delete("a", detach=True)
-            tx.create("a", "Canal", {"flow": 1, "lined": True})
+            tx.delete("c")
+            tx.create("c", type, {"p": 1, "q": 3, "r": 1, "s": 2})
         else:
-            tx.put("a", "Canal")
-            tx.put("a", "Reach")
-    own = [row[1:] for row in db.scan([fork], props=["flow"], inherited=False)]
-    assert own == ([("a", 1)] if made_again else [])
+            tx.put("c", "Lake")
+            tx.put("c", type)
+        tx.set("c", {"t": 1})
+    own = [row[1:] for row in db.scan([fork], props=list("pqrst"), inherited=False)]
+    assert own == [("c", None, 3, 1, None, 1) if made_again else ("c", None, None, None, None, 1)]

@@ -34,6 +34,7 @@ public final class PropColumnsWriter {
     byte[] array = NONE;
     int from;
     int to;
+    boolean isInherited;
 
     Column(byte[] name) {
       this.name = name;
@@ -118,10 +119,17 @@ public final class PropColumnsWriter {
         if (isFull()) {
           return false;
         }
-        beginEntity(
-            record, !scan.getOwn() || (order <= 0 && !(order == 0 && retypes(own, inherited))));
+        beginEntity(record, !scan.getOwn() || order <= 0);
+        if (scan.getOwn() && order == 0) {
+          Records.createdProps(inherited.value())
+              .forEach((name, value) -> compareWithInherited(ByteString.copyFromUtf8(name), value));
+        }
       } else if (part == Part.PROP && record.isLive()) {
         addProp(record, order <= 0 || !scan.getOwn());
+      } else if (part == Part.PROP && scan.getOwn() && order == 0 && isOfPresentEntity(record)) {
+        // A delete has removed the inherited value, and so uncovers that of the new header.
+        compareWithInherited(
+            ByteString.copyFromUtf8(Keys.rest(record.key()).getFirst()), inherited.value());
       }
       record.next();
       if (order == 0) {
@@ -159,17 +167,17 @@ public final class PropColumnsWriter {
     return bytes >= BYTES_MAX || (long) ids.size() * (1 + columns.size()) >= CELLS_MAX;
   }
 
-  /** A change of type copies the header, whose props the branch has then not set itself. */
-  private boolean retypes(PageCursor own, PageCursor inherited) {
-    if (!own.isLive() || Records.type(own.value()).equals(Records.type(inherited.value()))) {
-      return false;
+  /**
+   * A change of type copies a header's props, and nothing tells that from making the entity again.
+   * So in either case they count as the branch's own where they differ from what it inherits.
+   */
+  private void compareWithInherited(ByteString name, ByteString value) {
+    Slice named = Slice.of(name);
+    Slice other = Slice.of(value);
+    if (find(named.array, named.from, named.to) instanceof Column column) {
+      column.isInherited =
+          same(column.array, column.from, column.to, other.array, other.from, other.to);
     }
-    Map<String, ByteString> props = Records.createdProps(own.value());
-    if (scan.getOnlyProps()) {
-      props.keySet().retainAll(scan.getPropsList());
-    }
-    Map<String, ByteString> before = Records.createdProps(inherited.value());
-    return before.entrySet().containsAll(props.entrySet());
   }
 
   private void beginEntity(PageCursor record, boolean withProps) {
@@ -207,8 +215,7 @@ public final class PropColumnsWriter {
   /** One that is not shown still replaces the value in the header. */
   private void addProp(PageCursor record, boolean isShown) {
     int part = record.partOffset();
-    if (header.length > 0
-        && same(record.array, record.idOffset() + Short.BYTES, part, header, idFrom, idTo)) {
+    if (isOfPresentEntity(record)) {
       set(
           record.array,
           part + 1 + Short.BYTES,
@@ -216,6 +223,11 @@ public final class PropColumnsWriter {
           record.keyEnd,
           isShown ? record.valueEnd : record.keyEnd);
     }
+  }
+
+  private boolean isOfPresentEntity(PageCursor record) {
+    int id = record.idOffset() + Short.BYTES;
+    return header.length > 0 && same(record.array, id, record.partOffset(), header, idFrom, idTo);
   }
 
   private void set(byte[] array, int nameFrom, int nameTo, int from, int to) {
@@ -227,6 +239,7 @@ public final class PropColumnsWriter {
       column.array = array;
       column.from = from;
       column.to = to;
+      column.isInherited = false;
     }
   }
 
@@ -250,7 +263,11 @@ public final class PropColumnsWriter {
     }
     int valueBytes = 0;
     for (int i = 0; i < columns.size(); i++) {
-      valueBytes += columns.get(i).to - columns.get(i).from;
+      Column column = columns.get(i);
+      if (column.isInherited) {
+        column.to = column.from;
+      }
+      valueBytes += column.to - column.from;
     }
     if (valueBytes > 0 || !scan.getOwn()) {
       for (int i = 0; i < columns.size(); i++) {
