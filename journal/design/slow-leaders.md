@@ -100,3 +100,4 @@ Some shards of forks still went back to their preferred leaders in second 20, si
 An election goes by the logs, so the forks of a frozen machine could land beside two other busy lanes, and stay. `ContainmentTest.aMachineWithPackedLeadersFreezes` was marked for that, and failed on about one seed in twenty.
 In one such seed the stand-in's machine led 254 commits a second and the other follower's 167, before 222 came. The controller now passes the forks on if the other machine leads less by a quarter of their load. With half, it left that seed as it was.
 That seed failed again on a later schedule, in which the forks came back 0.8 s after they had gone. I first blamed the evening of leaders. In fact the stand-in had taken 3 s to give way, and a report that still named it made the controller adopt it. It now adopts nobody for 6 s after it has asked for a handover.
+Seeds 1 to 16 then passed but for the ninth, with a strong p99 of 77 ms, which I did not trace. Forks do not go back to the machine once it has returned, which would probably end that.
