@@ -144,4 +144,6 @@ The first guess was a pardon that full disks had refused; that fault was in forc
 
 ## After fast takeover
 
-800 fresh seeds of the campaign on 98750b92 had one failure, 450952001005: [a merge that took an older base](../bugs/merge/older-base-hides-a-conflict.md). No fresh seeds have been played since its fix.
+800 fresh seeds of the campaign on 98750b92 had one failure, 450952001005: [a merge that took an older base](../bugs/merge/older-base-hides-a-conflict.md).
+
+After that fix, 1,400 fresh seeds passed on dd365ff4. Another 1,200 passed on 343a47aa, which has promises by heartbeat and the fence for given-up nodes. The campaign has no files, labels, rules or loads yet.

@@ -135,3 +135,50 @@ So the store's own p99 is probably near 100, 65 and 170 ms or below, and the ver
 4. **Leaders still move too much.** There were 7,480 changes of leader in the night, 5,255 of them asked for by the controller, and 282 handovers by slow leaders. [A later reading](tail-at-full-size.md) found that the controller made only a quarter of them.
 5. **The pacer is too meek for a sweep** on these machines, since lanes always wait a little for a core. That guess was [probably wrong](../bugs/collection/wide-commit-never-meets-all-leaders.md).
 6. **The sync lacks 8%.** Its first 10 s moved under a million records. It also ran beside a needless scan: the 2,600 forks of an empty snapshot had all of `main` read for an image of one entity, for 116 s.
+
+## A tenth with a new rig
+
+Does the rebuilt [rig](../design/test-rig.md) work across machines, and what is the store's own tail once the generators keep up? 6e598c44 ran for 240 s on 100 nodes, in 19 core-hours.
+
+The checks of the answers, 261 digests and `torture` passed. Loading 30 GB [by files](../design/loading-by-files.md) took 68 s, and the pass with a killed worker 12 s. Calm seconds had medians of 13, 11 and 28 ms, and an edit p99 of about 30.
+But the p99 outside the faults was 390, 280 and 580 ms, and 0.13% was refused. Most spikes came in the first 2 to 4 s of a collection pass, of which one began every 20 s. The JVM's own log showed a second cause: 80 of 99 remark pauses took over 40 ms, which is enough to start a takeover.
+Both were worked on before the next run, which had 70 such pauses among 3,942. A commit cost 1,144 µs, with `torture` at its full size.
+
+## The third run: with enough generators
+
+What are the store's own p99 and cost at full size, with generators that keep up, [promises by heartbeat](../design/heartbeat-promises.md) and [one start for each beat](../design/once-a-beat.md)? 3164cb16 ran with 36 generators and a night of 240 s, in 264 core-hours.
+
+**It missed every limit on time and cost, and was no better than the second run.** Only loading was. The generators were half idle, so this time the tail is not theirs. I had expected about 100 ms and 120 cores.
+All edits and amounts that were read back were right. The budget ended during the sync, so no digests were compared. `torture` ran, but I lost its verdict: its history made that machine's results too large to fetch with the others'.
+
+| Phase | Took | The limit, as above | Half; nine tenths; the last finished | Computing; network; disk; stolen; idle, % | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| Founding | 79 s | 9 s | Hosts: 76; 77; 79 s | Not sampled | All wait for the last host, which started 32 s after the first |
+| Loading 300 GB and 120 million links, by files | 78 s, against 170 | 9 s | Generators: 71; 73; 73 s | 27; 15; 1; 5; 53 | No tail, since free generators take the rest |
+| `branch prepare` | 74 s | About 25 s | Cut off at 30 or 60 s | 54; 6; 0; 3; 36 | 69 nodes were not fully warm by then |
+| The night's first 60 s | 201 cores; 1.4 million refused | 29 to 51 cores; none refused | Edits: median 17 to 78 ms, slowest 1% 1.3 to 5.2 s | 25; 23; 1; 7; 44 | The overload of some lanes, it seems; the median lane was fine after 10 s |
+| Seconds 60 to 118 | 187 cores | The same | Edits: 15 to 18 ms; 0.12 to 1.7 s | 23; 16; 1; 7; 53 | The same, in spells of 10 s |
+| The faults, 32 s | 173 cores; 276,000 refused up to second 160 | None, with a majority on the clients' side | Edits: 16 ms; 1.1 s | 22; 14; 1; 7; 56 | No branch stood still for over 0.74 s, so this too was overload |
+| Seconds 170 to 235 | 162 cores | The same | Edits: 15 ms; 79 to 300 ms. Strong: 34 ms; 230 to 860 | 20; 15; 1; 7; 56 | The sweep ran all this time |
+| The pass that removed the garbage | 285 s | About 23 s | | Within the night's | Not the changes of leader alone, which it now outlasts |
+| The sync, through 36 crashes | 39 of 50 million records in 106 s | 16 s | Records: half after 87 s | The partner: 50 busy; 1; 6; 43 | Faults: 150,000 a second during the crashes, where the second run had 400,000 |
+
+| The verdict | Second run | Now | Limit |
+| --- | --- | --- | --- |
+| Cores | 173, over 360 s | 189, over 240 s | 100 |
+| p99 outside the faults, s | 2.1, 2.1, 2.5 | 1.8, 1.7, 3.2 | 0.05 |
+| Refused outside the faults | 1.0% | 1.7% | 0.01% |
+| From the heal until nothing is refused; until all limits hold | At once; never | 5 s; never | 10 s |
+| The pass with a killed worker | Not tried | Not tried: the sweep took the whole night, so no mark began | 30 s |
+
+| Role, late in the night | Nodes | Cores | In the second run, after its sweep |
+| --- | --- | --- | --- |
+| Leads forks | 196 | 70 | 185 nodes, 63 |
+| Follows them | 237 | 35 | 218, 29 |
+| Holds an image | 52 | 14 | 56, 11 |
+| Only holds `main` | 515 | 44 | 541, 37 |
+
+So the gains of 10 to 20% that each change showed on one machine did not show here. The two runs cannot settle whether they are real: this one's period was two minutes nearer the start, had a sweep in it and 14 cores of compilers, and its machines lost 58 cores to their hosts against 45.
+Only two builds in turn on the same machines can. The shorter warm-up, which I had asked for to fit the budget, may have cost more than it saved.
+
+What I had got wrong: I had put the second run's p99 down to the generators. They were full, but the first minute is bad without them too.
