@@ -224,6 +224,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [cost-of-the-fixes](measurements/cost-of-the-fixes.md) | What the bug fixes cost, without faults and with a node killed |
 | [night-across-machines](measurements/night-across-machines.md) | The night across machines, with budgets for peers |
 | [whole-test-full](measurements/whole-test-full.md) | The whole test on 1,000 nodes: where the time goes, and what gave way |
+| [sync-at-full-size](measurements/sync-at-full-size.md) | Why the sync through crashes became slower with more calls under way, and what should change |
 | [whole-test-tenth](measurements/whole-test-tenth.md) | A tenth of the whole test across machines, and what gave way |
 | [night-by-role](measurements/night-by-role.md) | The night's cost, by role and stage |
 | [cost-elsewhere](measurements/cost-elsewhere.md) | What the night's gains cost other work |

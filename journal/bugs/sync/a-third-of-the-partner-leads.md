@@ -12,5 +12,6 @@
 **Fix.** A cluster with mirrors is not busy for up to 100 reads a second for each node, if it has next to no commits. While it is not busy, no leader moves for its machine's noise.
 
 **Cost.** Light readers of a partner may be served from a noisy machine. A restarted node leads again while it is cold, which in the midst of crashes may be no gain. A cluster's very first sync may still find its leaders gathered. The gain has not been measured on one machine.
+On 1,000 nodes the sync then became [slower](../../measurements/sync-at-full-size.md), probably because three times the calls overfilled the partner.
 
 **Tests.** `NoisyHostsTest.aQuietPartnerKeepsAllItsNodesLeading`, and a case in `CensusTest`.
