@@ -20,7 +20,7 @@ and the queue at the partner became as long as a call may last. That is inferred
 | `ApplyChunks` in the samples near seconds 40 and 60: answered; failed or cancelled | About 1,900; 7 | About 590; 270 |
 | `request_bytes` of the nodes that answered, near seconds 20, 40 and 60 | 12; 2; 2 GB | 14; 25; 18 GB |
 | Second at which 2,600 chunks, one for each fork, were confirmed | 36 | 63 |
-| Records a second, seconds 61 to 71, still through crashes | 550,000 | 520,000 |
+| Records a second, seconds 61 to 71, still through crashes | 540,000 | 520,000 |
 | Records a second after the crashes, seconds 75 to 95 | 730,000 | 660,000 |
 | Of 96 cores, seconds 20 to 60: idle; lost to the hosts | 43; 1.7 | 36; 6.3 |
 | Restarts of over 6 s, from the kill to serving | 1 | 4 |
