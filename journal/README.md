@@ -239,6 +239,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [bulk-jobs](measurements/bulk-jobs.md) | Loading, saving, collecting and repairing: where each aim stands |
 | [tail-at-full-size](measurements/tail-at-full-size.md) | What the slowest requests waited for on 1,000 nodes, and why leaders changed |
 | [sweep-at-full-size](measurements/sweep-at-full-size.md) | Why a pass took 285 s on 1,000 nodes: two failures that each cost a mark, and the fixes |
+| [first-minute-at-full-size](measurements/first-minute-at-full-size.md) | Why the third run on 1,000 nodes refused 1.7 million operations, what sets its calm p99, and the fixes in order |
 | [eased-tests](measurements/eased-tests.md) | Fault tests that had been eased |
 | [tests-that-failed-by-chance](measurements/tests-that-failed-by-chance.md) | Tests that failed by chance |
 
