@@ -156,11 +156,11 @@ All edits and amounts that were read back were right. The budget ended during th
 | Founding | 79 s | 9 s | Hosts: 76; 77; 79 s | Not sampled | All wait for the last host, which started 32 s after the first |
 | Loading 300 GB and 120 million links, by files | 78 s, against 170 | 9 s | Generators: 71; 73; 73 s | 27; 15; 1; 5; 53 | No tail, since free generators take the rest |
 | `branch prepare` | 74 s | About 25 s | Cut off at 30 or 60 s | 54; 6; 0; 3; 36 | 69 nodes were not fully warm by then |
-| The night's first 60 s | 201 cores; 1.4 million refused | 29 to 51 cores; none refused | Edits: median 17 to 78 ms, slowest 1% 1.3 to 5.2 s | 25; 23; 1; 7; 44 | The overload of some lanes, it seems; the median lane was fine after 10 s |
-| Seconds 60 to 118 | 187 cores | The same | Edits: 15 to 18 ms; 0.12 to 1.7 s | 23; 16; 1; 7; 53 | The same, in spells of 10 s |
-| The faults, 32 s | 173 cores; 276,000 refused up to second 160 | None, with a majority on the clients' side | Edits: 16 ms; 1.1 s | 22; 14; 1; 7; 56 | No branch stood still for over 0.74 s, so this too was overload |
-| Seconds 170 to 235 | 162 cores | The same | Edits: 15 ms; 79 to 300 ms. Strong: 34 ms; 230 to 860 | 20; 15; 1; 7; 56 | The sweep ran all this time |
-| The pass that removed the garbage | 285 s | About 23 s | | Within the night's | Not the changes of leader alone, which it now outlasts |
+| The night's first 60 s | 201 cores; 1.4 million refused | 29 to 51 cores; none refused | Edits: median 17 to 78 ms, slowest 1% 1.3 to 5.2 s | 25; 23; 1; 7; 44 | First 160,000 new connections and the compilers filled the machines. Then more work: the two hottest forks each exceed a lane, and were divided in many steps |
+| Seconds 60 to 118 | 187 cores | The same | Edits: 15 to 18 ms; 0.12 to 1.7 s | 23; 16; 1; 7; 53 | A surge on the hottest fork's lanes, of unknown origin |
+| The faults, 32 s | 173 cores; 276,000 refused up to second 160 | None, with a majority on the clients' side | Edits: 16 ms; 1.1 s | 22; 14; 1; 7; 56 | A fault: a shard of a hot fork was being moved, and had two replicas behind the cut |
+| Seconds 170 to 235 | 162 cores | The same | Edits: 15 ms; 79 to 300 ms. Strong: 34 ms; 230 to 860 | 20; 15; 1; 7; 56 | Elections and busy machines. The pass's third mark ran in this time |
+| The pass that removed the garbage | 285 s | About 23 s | | Within the night's | It began three times. A barrier timed out, and then a scan of that shard behind the cut, and each time the mark was thrown away |
 | The sync, through 36 crashes | 39 of 50 million records in 106 s | 16 s | Records: half after 87 s | The partner: 50 busy; 1; 6; 43 | Faults: 150,000 a second during the crashes, where the second run had 400,000 |
 
 | The verdict | Second run | Now | Limit |
@@ -169,7 +169,7 @@ All edits and amounts that were read back were right. The budget ended during th
 | p99 outside the faults, s | 2.1, 2.1, 2.5 | 1.8, 1.7, 3.2 | 0.05 |
 | Refused outside the faults | 1.0% | 1.7% | 0.01% |
 | From the heal until nothing is refused; until all limits hold | At once; never | 5 s; never | 10 s |
-| The pass with a killed worker | Not tried | Not tried: the sweep took the whole night, so no mark began | 30 s |
+| The pass with a killed worker | Not tried | Not tried: one pass took the whole night, and the script waits for a new one | 30 s |
 
 | Role, late in the night | Nodes | Cores | In the second run, after its sweep |
 | --- | --- | --- | --- |
@@ -178,7 +178,15 @@ All edits and amounts that were read back were right. The budget ended during th
 | Holds an image | 52 | 14 | 56, 11 |
 | Only holds `main` | 515 | 44 | 541, 37 |
 
-So the gains of 10 to 20% that each change showed on one machine did not show here. The two runs cannot settle whether they are real: this one's period was two minutes nearer the start, had a sweep in it and 14 cores of compilers, and its machines lost 58 cores to their hosts against 45.
+So the gains of 10 to 20% that each change showed on one machine did not show here. The two runs cannot settle whether they are real: this one's period was two minutes nearer the start, had a mark in it and 14 cores of compilers, and its machines lost 58 cores to their hosts against 45.
 Only two builds in turn on the same machines can. The shorter warm-up, which I had asked for to fit the budget, may have cost more than it saved.
 
-What I had got wrong: I had put the second run's p99 down to the generators. They were full, but the first minute is bad without them too.
+What I had got wrong: I had put the second run's p99 down to the generators. They were full, but the first minute is bad without them too. And I first read the long pass as a slow sweep, though no deletion had begun when the night ended.
+
+### What stands in the way now
+
+1. [The first minute](first-minute-at-full-size.md): connections that are opened only under load, and hot forks that are divided step by step. That is five sixths of the refusals.
+2. [A pass that starts again](sweep-at-full-size.md) whenever one step times out.
+3. [The sync during crashes](sync-at-full-size.md), which probably queues more than its calls' deadline allows, now that all of the partner's nodes lead.
+4. The cost, which is 1.6 times the limit even late in the night. No design that halves it has been found. The known levers are 48 forks a lane (up to 15 cores), a beat of 12 ms (a tenth of the leaders' cost) and code that is compiled before the night (14 cores). The first two lengthen the tail.
+5. The calm p99 of about 90, 80 and 300 ms, with 19 changes of leader a second.
