@@ -738,8 +738,8 @@ A model that wrote none of these changes read them all.
 | `QuietShardReadsTest.aStrongReadWaitsForItsProofAndItsEntryTogether` | One follower is down | As strict. With all voters up, most such reads now need no entry |
 | `LocalClusterTest`'s search for secrets | It passes over a file that a running node has just renamed | As strict. It had failed once on `flushed.new` |
 | `WideCommitTest.aForkCallsNodesAndNotShards` | The second fork comes after 2.3 s, and not 0.3 | As strict. In a stream it now makes none of the calls that the test counts |
-| `Night.watchForLostLeaders` | It compares leaders with the newest catalog, and not with one that is up to 50 ms old | The test was wrong. It took a handover that the controller had asked for 17 ms earlier for a lost leader, on seed 7 of `thriceTheCapacityIsOfferedToColdNodes` |
-| `HotForksTest.placementSettlesSoon...` | Three seeds at a time, up to 12, until one fails. It was 3 in all. Its mark also names a fork that is divided needlessly | Stricter in its seeds, three of which could all pass by chance. Looser in its mark, which excuses a second assertion that fails from the same cause |
+| `Night.watchForLostLeaders` | It compares leaders with the newest catalog, and not with one that is up to 50 ms old | The test was wrong. It took a handover that the controller had asked for 17 ms earlier for a lost leader, on seed 7 of `thriceTheCapacityIsOfferedToColdNodes`. A second reader agrees. **Slightly weaker:** a real loss is missed if the catalog names another leader before the next look, within 100 ms. The older catalog had that gap too, but a shorter one |
+| `HotForksTest.placementSettlesSoon...` | Three seeds at a time, up to 12, until one fails. It was 3 in all. Its mark also names a fork that is divided needlessly | **Partly looser.** The mark excuses a second assertion, whatever makes it fail, so this test no longer guards against needless division. One failure in 12 seeds now keeps the mark, where it took one in 3. The limits are unchanged, and a refusal still fails the run |
 | `EntityImageTest.aHolderThatComesToLeadForks...` | The forks get a load | The promise changed. It now also demands that the part stays while they are idle |
 | `EntityImageTest.withoutContent` | A read without content must also give the content's size | Stricter. Replies have gained that field |
 
@@ -747,11 +747,17 @@ A model that wrote none of these changes read them all.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `ParquetTest.aRowGroupThatCannotFitIsRefusedByName` | Removed | Outdated by design. The same file in the same heap must now be read, in `soMayARowGroup`, which was a known issue |
+| `ParquetTest.aRowGroupThatCannotFitIsRefusedByName` | Removed | Outdated by design, and stricter for that file: it must now be read in the same heap, in `soMayARowGroup`, which was a known issue. **Weaker** in that nothing demands a refusal by name of what still cannot fit. [Large values late in a dictionary](../bugs/import/wide-parquet-rows-fill-the-heap.md) are such a case, and a known issue |
+| `test_own_values_after_a_change_of_type` | Its mark is gone. It has five props and two types | **Half fixed, half a weaker promise.** A type that is changed and changed back is now judged rightly. But the old test demanded that a prop which is created again with its inherited value counts as the fork's own, and the new one demands null. With an unchanged type, that had worked before. The guide says so, and it is a known issue. A second reader found no fault in the code against the new meaning |
 
 ## An image's holders
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `PreparedImageTest.aHolderThatComesBack...` | Scans are allowed again at the end if a holder leads one of the two forks | The test was wrong on 4 seeds of 60. The silent holder was taken back, but the other then rightly gave its part up for its busy fork. The answers are checked as before |
-| `ActivityTest.aBranchShowsItsOwnSizeRateAndLastWrite` | The stores are flushed before the crash | Looser: it passed by luck, and failed on 6 seeds of 40. A branch's count of commits is stored once in 10 s. A store that loses its tail in the middle of such a period replays only the rest, also if later periods follow. An exact count would take a write for every commit, so this is a known issue |
+| `PreparedImageTest.aHolderThatComesBack...` | Scans are allowed again at the end if a holder leads one of the two forks | The test was wrong on 4 seeds of 60. The silent holder was taken back, but the other then rightly gave its part up for its busy fork. The answers are checked as before. **Looser than it need be:** scans are allowed on 17 seeds of 40, where a holder that is never taken back could go unseen. Of the two usual seeds, only the second is as strict as before |
+
+## A branch's count of commits
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `ActivityTest.aBranchShowsItsOwnSizeRateAndLastWrite` | The stores are flushed before the crash | Looser by itself, which hid [a bug](../bugs/recovery/restart-forgets-counted-commits.md). So the scene without the flush stays too, as a known issue, and a third test bounds the loss |

@@ -3,6 +3,8 @@ package org.branchgraph.sim.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.BranchUsage;
@@ -25,6 +27,8 @@ import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimClient;
+import org.branchgraph.sim.world.World;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** What an operator learns of who wrote to a branch, how much, and when. */
@@ -114,48 +118,84 @@ class ActivityTest {
 
   @Test
   void aBranchShowsItsOwnSizeRateAndLastWrite() {
+    // The last commit is the first of its period, so a flushed store has the whole count.
+    Seeds.run(5, world -> writeSplitAndCrash(world, true));
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a count is stored once in 10 s, and replay may begin within such a period",
+      failsWith = "the count after the crash")
+  void soItDoesAfterACrashThatLosesTheStoresTail() {
+    Seeds.runUntilOneFails(90, world -> writeSplitAndCrash(world, false));
+  }
+
+  @Test
+  void aRestartForgetsNoMoreThanTheLaterCommitsOfOnePeriod() {
     Seeds.run(
-        5,
+        10,
         world -> {
-          SimCluster cluster = SimCluster.start(world, SPEC);
-          SimBranch main = cluster.client().branch("main");
-          SimBranch large = main.fork("large");
-          Checks.create(large, "e", 3000);
-          long written = Stamps.toUnixMillis(large.write(tx -> tx.set("e0", Map.of("n", 1L))));
-          large.fork("unused");
-          for (int i = 0; i < 120; i++) {
-            String prefix = i + "-";
-            world.start(() -> Checks.create(main, prefix, 4));
-            world.sleep(200);
+          SimCluster cluster = SimCluster.start(world, SPEC.withShards(1, 1));
+          SimBranch fork = cluster.client().branch("main").fork("plan");
+          Map<Long, Integer> byPeriod = new HashMap<>();
+          int flushAfter = world.random().nextInt(60);
+          for (int i = 0; i < 60; i++) {
+            Map<String, Object> props = Map.of("n", (long) i);
+            long stamp = fork.write(tx -> tx.set("root", props));
+            byPeriod.merge(stamp / (10 * Stamps.SECOND), 1, Integer::sum);
+            if (i == flushAfter) {
+              cluster.nodes().forEach(node -> node.host().store().flush());
+            }
+            world.sleep(500);
           }
-          assertThat(usage(cluster, "main").getCommitsPerSecond()).isBetween(4.5, 5.5);
-          assertThat(usage(cluster, "large").getCommitsPerSecond()).isZero();
-          assertThat(usage(cluster, "main").getCommits()).isBetween(120L, 121L);
-          assertThat(usage(cluster, "large").getLastWriteUnixMillis()).isEqualTo(written);
-          assertThat(usage(cluster, "large").getBytes())
-              .isGreaterThan(usage(cluster, "main").getBytes());
-          assertThat(usage(cluster, "unused"))
-              .isEqualTo(BranchUsage.newBuilder().setName("unused").setOwner("admin").build());
-
-          long commits = usage(cluster, "main").getCommits();
-          world.sleep(10_000);
-          Checks.create(main, "last", 100);
-          split(cluster, main);
-          assertThat(usage(cluster, "main").getCommits()).isEqualTo(commits + 1);
-
-          split(cluster, large);
-          // A count is stored once in 10 s, so it is exact only if the store has got that far.
-          cluster.nodes().forEach(node -> node.host().store().flush());
+          assertThat(usage(cluster, "plan").getCommits()).isEqualTo(60);
           restart(cluster);
-          assertThat(usage(cluster, "main").getCommits()).isEqualTo(commits + 1);
-          assertThat(usage(cluster, "large").getLastWriteUnixMillis())
-              .isBetween(written - 10_000, written);
-
-          cluster.node(1).crash();
-          cluster.node(2).crash();
-          world.sleep(5000);
-          assertThat(usage(cluster, "large").getPartial()).isTrue();
+          long lostMax = Collections.max(byPeriod.values()) - 1;
+          assertThat(usage(cluster, "plan").getCommits()).isBetween(60 - lostMax, 60L);
         });
+  }
+
+  private static void writeSplitAndCrash(World world, boolean flushed) {
+    SimCluster cluster = SimCluster.start(world, SPEC);
+    SimBranch main = cluster.client().branch("main");
+    SimBranch large = main.fork("large");
+    Checks.create(large, "e", 3000);
+    long written = Stamps.toUnixMillis(large.write(tx -> tx.set("e0", Map.of("n", 1L))));
+    large.fork("unused");
+    for (int i = 0; i < 120; i++) {
+      String prefix = i + "-";
+      world.start(() -> Checks.create(main, prefix, 4));
+      world.sleep(200);
+    }
+    assertThat(usage(cluster, "main").getCommitsPerSecond()).isBetween(4.5, 5.5);
+    assertThat(usage(cluster, "large").getCommitsPerSecond()).isZero();
+    assertThat(usage(cluster, "main").getCommits()).isBetween(120L, 121L);
+    assertThat(usage(cluster, "large").getLastWriteUnixMillis()).isEqualTo(written);
+    assertThat(usage(cluster, "large").getBytes())
+        .isGreaterThan(usage(cluster, "main").getBytes());
+    assertThat(usage(cluster, "unused"))
+        .isEqualTo(BranchUsage.newBuilder().setName("unused").setOwner("admin").build());
+
+    long commits = usage(cluster, "main").getCommits();
+    world.sleep(10_000);
+    Checks.create(main, "last", 100);
+    split(cluster, main);
+    assertThat(usage(cluster, "main").getCommits()).isEqualTo(commits + 1);
+
+    split(cluster, large);
+    if (flushed) {
+      cluster.nodes().forEach(node -> node.host().store().flush());
+    }
+    restart(cluster);
+    long afterCrash = usage(cluster, "main").getCommits();
+    assertThat(usage(cluster, "large").getLastWriteUnixMillis())
+        .isBetween(written - 10_000, written);
+
+    cluster.node(1).crash();
+    cluster.node(2).crash();
+    world.sleep(5000);
+    assertThat(usage(cluster, "large").getPartial()).isTrue();
+    assertThat(afterCrash).as("the count after the crash").isEqualTo(commits + 1);
   }
 
   private static SimClient client(SimCluster cluster, String user) {
