@@ -171,8 +171,7 @@ class ActivityTest {
     assertThat(usage(cluster, "large").getCommitsPerSecond()).isZero();
     assertThat(usage(cluster, "main").getCommits()).isBetween(120L, 121L);
     assertThat(usage(cluster, "large").getLastWriteUnixMillis()).isEqualTo(written);
-    assertThat(usage(cluster, "large").getBytes())
-        .isGreaterThan(usage(cluster, "main").getBytes());
+    assertThat(usage(cluster, "large").getBytes()).isGreaterThan(usage(cluster, "main").getBytes());
     assertThat(usage(cluster, "unused"))
         .isEqualTo(BranchUsage.newBuilder().setName("unused").setOwner("admin").build());
 
