@@ -3,11 +3,12 @@ package org.branchgraph.core.view;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.protobuf.MessageLite;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.Shard;
@@ -31,6 +32,13 @@ import org.branchgraph.core.shard.route.Router;
 final class Barriers {
   /** A shard may keep a fork waiting, so transactions do not share its barrier. */
   private record Kind(int layer, boolean forFork) {}
+
+  /** A shard with its range, so that both halves of a split count as new. */
+  private record Span(int shard, long from, long to) {
+    static Span of(Shard shard) {
+      return new Span(shard.getId(), shard.getFrom(), shard.getTo());
+    }
+  }
 
   private final Router router;
   private final Bundles bundles;
@@ -74,33 +82,52 @@ final class Barriers {
         branches.stream()
             .mapToLong(branch -> branch.getMirror() ? 0 : branch.getForkedAt())
             .reduce(0, Math::max);
+    // Among thousands of shards some leader changes during every try, so each is proven only once.
+    Set<Span> proven = new HashSet<>();
     for (int tries = 0; ; tries++) {
-      List<ReplicaStatus> before =
+      boolean askingAll = proven.isEmpty();
+      Map<Span, ReplicaStatus> before =
           onShards(
-              branches, ShardCalls.LEADER_STATUS, StatusRequest.getDefaultInstance(), deadline);
+              branches,
+              proven,
+              ShardCalls.LEADER_STATUS,
+              StatusRequest.getDefaultInstance(),
+              deadline);
       long stamp =
-          before.stream()
+          before.values().stream()
                   .mapToLong(ReplicaStatus::getClock)
                   .reduce(Math.max(clock.now(), floor), Math::max)
               + margin;
 
-      List<ReplicaStatus> after =
-          onShards(
-              branches,
-              ShardCalls.ADMIN_COMMAND,
-              AdminCommand.newBuilder().setClose(stamp).setForFork(forFork).build(),
-              deadline);
-      // A majority in the same term proves that whoever gave the clock was no deposed leader.
-      if (reigns(before).equals(reigns(after))) {
+      AdminCommand close = AdminCommand.newBuilder().setClose(stamp).setForFork(forFork).build();
+      Map<Span, ReplicaStatus> after =
+          onShards(branches, proven, ShardCalls.ADMIN_COMMAND, close, deadline);
+      for (Map.Entry<Span, ReplicaStatus> asked : before.entrySet()) {
+        // A majority in the same term proves that whoever gave the clock was no deposed leader.
+        if (after.get(asked.getKey()) instanceof ReplicaStatus closed
+            && closed.getTerm() == asked.getValue().getTerm()) {
+          proven.add(asked.getKey());
+          floor = Math.max(floor, asked.getValue().getClock());
+        }
+      }
+      if (proven.containsAll(before.keySet())) {
+        if (!askingAll) {
+          // Terms no longer matter: whichever leader closes a stamp binds its successors.
+          onShards(branches, Set.of(), ShardCalls.ADMIN_COMMAND, close, deadline);
+        }
         return stamp;
       }
       deadline.backOff(tries, UNAVAILABLE.because("the branch's shards keep changing leaders"));
     }
   }
 
-  /** Calls each shard once, however many of the branches it holds. */
-  private <Q extends MessageLite> List<ReplicaStatus> onShards(
-      List<Branch> branches, Method<Q, ReplicaStatus> method, Q request, Deadline deadline) {
+  /** Calls each shard that is not left out once, however many of the branches it holds. */
+  private <Q extends MessageLite> Map<Span, ReplicaStatus> onShards(
+      List<Branch> branches,
+      Set<Span> leftOut,
+      Method<Q, ReplicaStatus> method,
+      Q request,
+      Deadline deadline) {
     return router.routed(
         deadline,
         map -> {
@@ -109,20 +136,16 @@ final class Barriers {
             int layer = branch.getId();
             map.shardsOf(layer).forEach(shard -> lastLayers.merge(shard, layer, Math::max));
           }
+          lastLayers.keySet().removeIf(shard -> leftOut.contains(Span.of(shard)));
           List<Integer> ids = lastLayers.keySet().stream().map(Shard::getId).toList();
           List<Promise<ReplicaStatus>> calls = bundles.callLeaders(ids, method, request, deadline);
-          List<ReplicaStatus> statuses = new ArrayList<>(calls.size());
+          Map<Span, ReplicaStatus> statuses = new LinkedHashMap<>();
           lastLayers.forEach(
               (shard, layer) ->
-                  statuses.add(
+                  statuses.put(
+                      Span.of(shard),
                       router.requireUnsplit(layer, shard, calls.get(statuses.size()).await())));
           return statuses;
         });
-  }
-
-  private static List<List<Long>> reigns(List<ReplicaStatus> statuses) {
-    return statuses.stream()
-        .map(status -> List.of((long) status.getShard().getId(), status.getTerm()))
-        .toList();
   }
 }

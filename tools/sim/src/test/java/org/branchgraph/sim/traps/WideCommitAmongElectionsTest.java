@@ -5,11 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.Charter;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.shard.ReplicaStatus;
 import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.StatusRequest;
 import org.branchgraph.core.shard.route.Bundles;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.Views;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimSpec;
@@ -46,6 +52,58 @@ class WideCommitAmongElectionsTest {
             assertThat(read).containsOnly(n);
           }
         });
+  }
+
+  @Test
+  void aBarrierEndsThoughLeadersChangeDuringEveryTry() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(6).withShards(SHARDS, 1));
+          SimBranch main = cluster.client().branch("main");
+          world
+              .network()
+              .tap(
+                  (from, to, frame) ->
+                      Frames.calls(frame, ShardCalls.ADMIN_COMMAND) ? ON_THE_WAY_MILLIS : 0);
+          world.lane().every(ELECTION_EVERY_MILLIS, () -> changeOneLeader(world, cluster));
+
+          for (int n = 0; n < 3; n++) {
+            long acknowledged = put(main, "before" + n);
+            long barrier = latest(world, cluster.node(n).gateway(), main);
+            assertThat(barrier).isGreaterThanOrEqualTo(acknowledged);
+            for (Shard shard : cluster.node(0).gateway().router().map().shardsOf(Charter.MAIN_ID)) {
+              assertThat(closedOn(world, cluster.node(0).gateway(), shard))
+                  .isGreaterThanOrEqualTo(barrier);
+            }
+            assertThat(put(main, "after" + n)).isGreaterThan(barrier);
+          }
+        });
+  }
+
+  private static long put(SimBranch branch, String id) {
+    return branch.write(tx -> tx.put(id, "T", Map.of(), ByteString.EMPTY));
+  }
+
+  private static long latest(World world, Gateway gateway, SimBranch branch) {
+    Supplier<Long> barrier =
+        () -> {
+          Deadline deadline = gateway.lane().deadline(10_000);
+          Views views = gateway.views();
+          return views.latest(views.branch(branch.id(), deadline), deadline).stamp();
+        };
+    return world.lane().on(gateway.lane(), barrier::get).await();
+  }
+
+  private static long closedOn(World world, Gateway gateway, Shard shard) {
+    StatusRequest proof = StatusRequest.newBuilder().setConfirm(true).build();
+    Supplier<ReplicaStatus> status =
+        () ->
+            gateway
+                .router()
+                .leaderCall(
+                    shard.getId(), ShardCalls.LEADER_STATUS, proof, gateway.lane().deadline(10_000));
+    return world.lane().on(gateway.lane(), status::get).await().getAcknowledged();
   }
 
   private static void changeOneLeader(World world, SimCluster cluster) {
