@@ -58,6 +58,11 @@ final class PassRun {
 
   private static final int ATTEMPTS = 4;
   private static final int SWEEPS_AT_ONCE = 48;
+  private static final int SWEEP_TRIES = 3;
+
+  /** In a pass, so that a lost shard with thousands of forks does not triple its length. */
+  private static final int REPEATED_SWEEPS_MAX = 2 * SWEEPS_AT_ONCE;
+
   private static final int LOGGED_SECONDS_MIN = 2;
   private static final long CALL_MILLIS = 10_000;
 
@@ -99,6 +104,7 @@ final class PassRun {
   private boolean gaveWay;
   private long beganNanos;
   private long fenceMillis;
+  private int repeatedSweeps;
   private long oldestSnapshot = Long.MAX_VALUE;
   private @Nullable AllClear allClear;
 
@@ -309,17 +315,39 @@ final class PassRun {
         branches,
         SWEEPS_AT_ONCE,
         suspects -> {
-          Branch branch = liveBranch(suspects.layer());
-          Advice advice = new MarkAdvice(router, mark, suspects, budget.namesAtOnce(), times);
-          Failure failure =
-              branch == null || LoadJobs.isFilling(catalog.view(), branch)
-                  ? null
-                  : lane.start(() -> visitor.accept(branch, advice)).settle();
+          Failure failure = visit(mark, suspects, visitor);
+          for (int tries = 1; tries < SWEEP_TRIES && maySweepAgain(mark, failure); tries++) {
+            LOG.info("A sweep starts again: {}", requireNonNull(failure).getMessage());
+            repeatedSweeps++;
+            lane.sleep(500L * tries);
+            failure = visit(mark, suspects, visitor);
+          }
           if (failure != null && liveBranch(suspects.layer()) != null) {
             failures.add(failure);
           }
           report.setBranchesSwept(report.getBranchesSwept() + 1);
         });
+  }
+
+  private @Nullable Failure visit(Mark mark, Suspects suspects, BiConsumer<Branch, Advice> visitor) {
+    Branch branch = liveBranch(suspects.layer());
+    Advice advice = new MarkAdvice(router, mark, suspects, budget.namesAtOnce(), times);
+    return branch == null || LoadJobs.isFilling(catalog.view(), branch)
+        ? null
+        : lane.start(() -> visitor.accept(branch, advice)).settle();
+  }
+
+  /**
+   * A mark is dear, and a repeated sweep is like one whose turn came late: it takes a new snapshot
+   * and a new fence. A dry run would list entities twice.
+   */
+  private boolean maySweepAgain(Mark mark, @Nullable Failure failure) {
+    return failure != null
+        && failure.isTransient()
+        && repeatedSweeps < REPEATED_SWEEPS_MAX
+        && !isDryRun()
+        && !mark.isBeyondRepair()
+        && !deposed.getAsBoolean();
   }
 
   private void sweep(Branch branch, long old, Advice advice, Sweep.Terms terms) {

@@ -7,12 +7,14 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.sim.Nemesis;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
@@ -31,6 +33,7 @@ class WorkerFaultsTest {
   private static final int RING = 3;
   private static final long SLOW_POLL = 600;
   private static final long MILLIS = 25_000;
+  private static final long LONGER_THAN_A_BARRIER_WAITS = 12_000;
 
   private static final List<String> WORK =
       List.of(
@@ -117,6 +120,45 @@ class WorkerFaultsTest {
           int marksOfThreeDryRuns = 6;
           assertThat(begun.get())
               .isLessThanOrEqualTo((marksOfThreeDryRuns + 2) * scene.cluster.nodes().size());
+        });
+  }
+
+  @Test
+  void aSweepWhoseBarrierTimesOutGoesOnWithTheSameMark() {
+    Scene.play(
+        2,
+        SPEC,
+        scene -> {
+          List<String> shared = IntStream.range(0, SHARED).mapToObj(i -> "s" + i).toList();
+          draw(scene.main, shared.toArray(String[]::new));
+          draw(scene.main.fork("fork"), "root>" + String.join(">", shared));
+          AtomicLong troubleEnds = new AtomicLong();
+          AtomicInteger deletions = new AtomicInteger();
+          AtomicInteger begunMeanwhile = new AtomicInteger();
+          scene
+              .world
+              .network()
+              .tap(
+                  (from, to, frame) -> {
+                    long now = scene.world.millis();
+                    if (Frames.calls(frame, "sweep.condemn")) {
+                      troubleEnds.compareAndSet(0, now + LONGER_THAN_A_BARRIER_WAITS);
+                    } else if (Frames.calls(frame, "sweep.delete")) {
+                      deletions.incrementAndGet();
+                    } else if (troubleEnds.get() != 0 && deletions.get() == 0) {
+                      begunMeanwhile.addAndGet(Frames.calls(frame, "mark.begin") ? 1 : 0);
+                    }
+                    return Frames.calls(frame, ShardCalls.ADMIN_COMMAND)
+                        ? Math.max(0, troubleEnds.get() - now)
+                        : 0;
+                  });
+          draw(scene.main, IntStream.range(0, 300).mapToObj(i -> "g" + i).toArray(String[]::new));
+          scene.age();
+          scene.collect();
+
+          assertThat(deletions.get()).isPositive();
+          assertThat(begunMeanwhile.get()).isZero();
+          assertThat(Scene.entities(scene.main)).isEqualTo(shared.stream().sorted().toList());
         });
   }
 

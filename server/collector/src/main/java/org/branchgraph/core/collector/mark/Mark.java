@@ -158,6 +158,11 @@ public final class Mark implements AutoCloseable {
     return finished;
   }
 
+  /** Whether it has lost a worker for good, and so answers no more questions. */
+  public boolean isBeyondRepair() {
+    return beyondRepair != null;
+  }
+
   private List<String> chooseWorkers() {
     AtomicLong graph = new AtomicLong();
     AtomicLong shortcuts = new AtomicLong();
