@@ -73,6 +73,25 @@ class ForkTrapsTest {
   }
 
   @Test
+  void aShardThatAnsweredFirstPromisesWhatADeposedLeadersSuccessorHasReached() {
+    Stage.play(
+        stage -> {
+          SimBranch viaOldLeader = stage.via(0);
+          viaOldLeader.strong().get(stage.left);
+          long ahead = stage.cluster.status().getNow() + 3 * Stamps.SECOND;
+          stage.deposeLeft();
+          assertThat(stage.commitAbove(ahead, stage.left, 1)).isGreaterThan(ahead);
+          SimBranch fork = viaOldLeader.fork("fork");
+          var tx = stage.via(1).weak();
+          tx.set(stage.right, Map.of("level", 7));
+
+          assertThat(tx.commit()).isGreaterThan(fork.info().getForkedAt());
+          assertThat(fork.strong().number(stage.right, "level")).isZero();
+          assertThat(fork.strong().number(stage.left, "level")).isEqualTo(1);
+        });
+  }
+
+  @Test
   void forksFromDifferentStampsShareNoStaleCacheEntry() {
     Stage.play(
         stage -> {
