@@ -133,7 +133,6 @@ class WorkerFaultsTest {
           draw(scene.main, shared.toArray(String[]::new));
           draw(scene.main.fork("fork"), "root>" + String.join(">", shared));
           AtomicLong troubleEnds = new AtomicLong();
-          AtomicInteger deletions = new AtomicInteger();
           AtomicInteger begunMeanwhile = new AtomicInteger();
           scene
               .world
@@ -143,9 +142,7 @@ class WorkerFaultsTest {
                     long now = scene.world.millis();
                     if (Frames.calls(frame, "sweep.condemn")) {
                       troubleEnds.compareAndSet(0, now + LONGER_THAN_A_BARRIER_WAITS);
-                    } else if (Frames.calls(frame, "sweep.delete")) {
-                      deletions.incrementAndGet();
-                    } else if (troubleEnds.get() != 0 && deletions.get() == 0) {
+                    } else if (troubleEnds.get() != 0) {
                       begunMeanwhile.addAndGet(Frames.calls(frame, "mark.begin") ? 1 : 0);
                     }
                     return Frames.calls(frame, ShardCalls.ADMIN_COMMAND)
@@ -156,7 +153,8 @@ class WorkerFaultsTest {
           scene.age();
           scene.collect();
 
-          assertThat(deletions.get()).isPositive();
+          assertThat(scene.world.millis()).isGreaterThan(troubleEnds.get());
+          assertThat(troubleEnds.get()).isPositive();
           assertThat(begunMeanwhile.get()).isZero();
           assertThat(Scene.entities(scene.main)).isEqualTo(shared.stream().sorted().toList());
         });
