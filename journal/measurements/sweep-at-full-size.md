@@ -4,7 +4,7 @@
 
 **Answer.** Not for deletions: none had begun when the night ended. The pass failed twice, and threw away a finished mark each time. Those attempts took 189 s. The third took 96 s, so the limit is missed without any failure too.
 
-Nothing here is fixed yet, and none of the tests below has been written. Seconds count from the start of the night.
+1 and 2 are [fixed in the simulation](#what-has-been-done), and have not run across machines. 3, 4 and 5 are open, and their tests are not written. Seconds count from the start of the night.
 
 ## What the coordinator's log shows
 
@@ -103,6 +103,27 @@ A pass was running throughout, so there is no true baseline. The nearest is seco
   If the other two cost the same, the marks were 2 to 3% of the nodes' 45,000 core-seconds in the night. The pass is not why the cores miss their limit.
 - **The tail.** The scan is felt: the strong p99 was 1,900 ms in second 190. Nodes handed over their shards for lack of processor time in that second, but one also came back in touch then, so the scan may not be the only cause.
   The trace is not felt. With the pass nearly idle the p99 is still 290 ms, so mending the pass will not bring it down.
+
+## What has been done
+
+**The barrier (1)** follows the plan above. A first try that meets no change sends what it always did. Later tries ask only the shards that are not yet proven, and one more call then closes the final stamp on all.
+
+- *It holds every acknowledged commit.* Each shard has given a clock after the barrier began, and then shown a majority in that term. The stamp is at or above all those clocks. A proof is kept by shard and range, so both halves of a split are asked again.
+- *No commit joins it later.* Every shard closes the final stamp itself. `ForkClosings` either logs it or promises it under the applied ceiling, above which a successor begins. The old code relied on the same for any election after its second call.
+
+**The sweep (2)** is tried up to three times with the same mark, and a pass repeats at most 96 sweeps. It is not repeated in a dry run, by a replaced coordinator, or once the mark is beyond repair.
+
+The reason given above for its safety was incomplete. `Deletion` checks only its own branch, so what only a fork reaches is kept by the mark alone.
+The repeat is safe because it adds no new case. It has the same mark and the same limit of age, takes a new snapshot and a new fence, and so is like a branch whose turn came late.
+The flags and calls that the failed try left are those that a second attempt has always met. Garbage that both tries defer is counted twice in the pass's report. The report's stamp still takes a barrier of its own.
+
+| Test | Without the fix | With it |
+| --- | --- | --- |
+| `WideCommitAmongElectionsTest.aBarrierEndsThoughLeadersChangeDuringEveryTry` | Both seeds time out, with the message of attempt 1. Both also fail if only the last call to all shards is left out | 16 seeds pass |
+| `ForkTrapsTest.aShardThatAnsweredFirstPromisesWhatADeposedLeadersSuccessorHasReached` | It guards the new path: without that last call, a later commit falls below the fork point on three seeds | 16 seeds pass |
+| `WorkerFaultsTest.aSweepWhoseBarrierTimesOutGoesOnWithTheSameMark`, which holds back closings for 12 s, beside entities that only a fork reaches | Both seeds begin a second mark | 16 seeds pass |
+
+No test stages a split between two tries of a barrier.
 
 ## For the next run
 
