@@ -329,7 +329,8 @@ final class PassRun {
         });
   }
 
-  private @Nullable Failure visit(Mark mark, Suspects suspects, BiConsumer<Branch, Advice> visitor) {
+  private @Nullable Failure visit(
+      Mark mark, Suspects suspects, BiConsumer<Branch, Advice> visitor) {
     Branch branch = liveBranch(suspects.layer());
     Advice advice = new MarkAdvice(router, mark, suspects, budget.namesAtOnce(), times);
     return branch == null || LoadJobs.isFilling(catalog.view(), branch)

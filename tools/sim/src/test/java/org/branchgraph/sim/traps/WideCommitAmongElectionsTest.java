@@ -102,7 +102,10 @@ class WideCommitAmongElectionsTest {
             gateway
                 .router()
                 .leaderCall(
-                    shard.getId(), ShardCalls.LEADER_STATUS, proof, gateway.lane().deadline(10_000));
+                    shard.getId(),
+                    ShardCalls.LEADER_STATUS,
+                    proof,
+                    gateway.lane().deadline(10_000));
     return world.lane().on(gateway.lane(), status::get).await().getAcknowledged();
   }
 
