@@ -123,7 +123,7 @@ The flags and calls that the failed try left are those that a second attempt has
 | `ForkTrapsTest.aShardThatAnsweredFirstPromisesWhatADeposedLeadersSuccessorHasReached` | It guards the new path: without that last call, a later commit falls below the fork point on three seeds | 16 seeds pass |
 | `WorkerFaultsTest.aSweepWhoseBarrierTimesOutGoesOnWithTheSameMark`, which holds back closings for 12 s, beside entities that only a fork reaches | Both seeds begin a second mark | 16 seeds pass |
 
-No test stages a split between two tries of a barrier.
+15 fresh seeds of the campaign pass with both fixes. No test stages a split between two tries of a barrier.
 
 ## For the next run
 
