@@ -146,4 +146,4 @@ The first guess was a pardon that full disks had refused; that fault was in forc
 
 800 fresh seeds of the campaign on 98750b92 had one failure, 450952001005: [a merge that took an older base](../bugs/merge/older-base-hides-a-conflict.md).
 
-After that fix, 1,400 fresh seeds passed on dd365ff4. Another 1,200 passed on 343a47aa, which has promises by heartbeat and the fence for given-up nodes. The campaign has no files, labels, rules or loads yet.
+After that fix, 1,400 fresh seeds passed on dd365ff4. Another 1,200 passed on 343a47aa, which has promises by heartbeat and the fence for given-up nodes. So did 500 on 5a95b085, whose barriers prove each shard once. The campaign has no files, labels, rules or loads yet.
