@@ -5,7 +5,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.branchgraph</groupId>
   <artifactId>branchgraph-parent</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <description>Branchgraph, a distributed graph store with branches.</description>
 
@@ -37,14 +37,14 @@
     <module>server/node</module>
     <module>clients/java</module>
     <module>clients/pump</module>
-    <module>tools/testing</module>
-    <module>tools/backup</module>
+    <module>clients/backup</module>
     <module>tools/files</module>
     <module>tools/local</module>
-    <module>tools/bench</module>
-    <module>tools/torture</module>
-    <module>tools/sim</module>
     <module>tools/cli</module>
+    <module>testing/support</module>
+    <module>testing/bench</module>
+    <module>testing/torture</module>
+    <module>testing/sim</module>
   </modules>
 
   <properties>

@@ -6,7 +6,7 @@
   <parent>
     <groupId>org.branchgraph</groupId>
     <artifactId>branchgraph-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>branchgraph-api</artifactId>
   <description>The gRPC API: messages and service stubs.</description>

@@ -2,7 +2,7 @@
 
 Each entry records one design decision: the problem, the options with their numbers, what failed, and why the choice fell as it did.
 An entry describes the code of its time, and says at its top if its design has since been replaced. The [manual](../README.md#manual) describes today's product,
-and its [glossary](../docs/design/architecture.md#glossary) explains the words. "The customer" is the laboratory whose [night](../docs/reference/performance.md#the-night) the store is built for.
+and its [glossary](../docs/design/architecture.md#glossary) explains the words. [Corner cases](corner-cases/README.md) has details that the manual leaves out. "The customer" is the laboratory whose [night](../docs/reference/performance.md#the-night) the store is built for.
 
 ## Transactions
 
@@ -42,6 +42,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [reply-bursts](design/reply-bursts.md) | A packed leader's replies, and what else its lane pays for |
 | [short-waits](design/short-waits.md) | A beat of 4 ms, no held reads, and a lane that wakes for its log |
 | [once-a-beat](design/once-a-beat.md) | Where leaders, followers and holders spend their time; requests that wait for the tick |
+| [alert-lanes](design/alert-lanes.md) | Lanes that do not rest while strong transactions take turns; what a longer beat and an early entry gain |
 | [quiet-nodes](design/quiet-nodes.md) | What a node that only holds `main` costs: its events, and the price of each |
 | [heartbeat-promises](design/heartbeat-promises.md) | Its second round: stamps that move without entries, huge pages, compilers, remark pauses, and what a mark costs |
 | [commit-attempts](design/commit-attempts.md) | One loop for a commit's attempts, and which queues act |
@@ -57,6 +58,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [thin-sockets](design/thin-sockets.md) | Sockets between nodes without a pipeline |
 | [compiler](design/compiler.md) | What the JIT compiler costs a small node |
 | [cold-nodes](design/cold-nodes.md) | Warming a new JVM before it leads busy shards |
+| [first-seconds](design/first-seconds.md) | Connections and compiled code in a night's first seconds |
 | [image-before-the-night](design/image-before-the-night.md) | Preparing an image, its keeper's successor, late holders, and a roster with gaps |
 | [depth-first-image](design/depth-first-image.md) | Keeping a walk within few parts |
 | [in-place](design/in-place.md) | Rows in place, flat entries and less merging |
@@ -74,6 +76,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [request-memory](design/request-memory.md) | Messages that are small on the wire and large in memory |
 | [large-commits](design/large-commits.md) | Booking room for a large commit on its replicas |
 | [client-backlog](design/client-backlog.md) | The queue of an overload stands in the client |
+| [client-shard-gate](design/client-shard-gate.md) | The client keeps a lost shard's calls back |
 
 ## Replication
 
@@ -120,7 +123,10 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [relief](design/relief.md) | When and how an overloaded lane is relieved |
 | [slow-leaders](design/slow-leaders.md) | A leader that finds by itself that it is slow, and placing leaders on quiet machines |
 | [cold-successors](design/cold-successors.md) | What a cold successor costs |
+| [hot-forks](design/hot-forks.md) | How a hot fork gets its lanes in one plan |
 | [rolling-upgrades](design/rolling-upgrades.md) | Rolling upgrades rest on one number |
+| [oldest-release](design/oldest-release.md) | Which gates for releases before 0.4.1 could go, and how such a node is refused |
+| [rule-owners](design/rule-owners.md) | One owner each for a branch's state, readable stamps and dependent time limits |
 | [usage-and-quotas](design/usage-and-quotas.md) | Usage is counted where requests arrive |
 | [packing](design/packing.md) | Packing forks on few leaders, and copysets |
 | [branch-identity](design/branch-identity.md) | Why a handle never meets another branch |
@@ -170,6 +176,8 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [sync](design/sync.md) | Chunks as key ranges, and hashes as sums |
 | [carrying](design/carrying.md) | Bulk jobs: the nodes carry the chunks |
 | [sync-through-crashes](design/sync-through-crashes.md) | A queue for each of the partner's nodes, and a compressed log |
+| [sync-queue-and-restarts](design/sync-queue-and-restarts.md) | A window that knows the deadline, the serial steps of a partner, and a quicker restart |
+| [sync-reserve](design/sync-reserve.md) | Where a full-size sync spends its time, and why its last mirrors go to the nodes that are free |
 | [own-layer-hashes](design/own-layer-hashes.md) | Syncing a fork without looking up its parent |
 | [backup-repository](design/backup-repository.md) | A repository of backups, and pruning mirrors |
 | [backup-chains](design/backup-chains.md) | Backups that restore to exactly their own state |
@@ -224,6 +232,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [cost-of-the-fixes](measurements/cost-of-the-fixes.md) | What the bug fixes cost, without faults and with a node killed |
 | [night-across-machines](measurements/night-across-machines.md) | The night across machines, with budgets for peers |
 | [whole-test-full](measurements/whole-test-full.md) | The whole test on 1,000 nodes: where the time goes, and what gave way |
+| [hour-on-large-data](measurements/hour-on-large-data.md) | An hour of the night on five times the memory, and the bytes for planning |
 | [sync-at-full-size](measurements/sync-at-full-size.md) | Why the sync through crashes became slower with more calls under way, and what should change |
 | [whole-test-tenth](measurements/whole-test-tenth.md) | A tenth of the whole test across machines, and what gave way |
 | [night-by-role](measurements/night-by-role.md) | The night's cost, by role and stage |
@@ -231,6 +240,8 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [cost-of-stored-facts](measurements/cost-of-stored-facts.md) | What the fixes of 0.4.0 cost the night on 18 nodes |
 | [queries](measurements/queries.md) | What queries cost in each client, beside the older calls |
 | [past-performance](measurements/past-performance.md) | The figures of 0.1.0 and 0.2.0 on one machine, beside PostgreSQL's |
+| [performance-0.4.0](measurements/performance-0.4.0.md) | The figures of 0.4.0 on one machine, and its aims |
+| [performance-0.7.0](measurements/performance-0.7.0.md) | Every run of 0.7.0 beside 0.4.1 and PostgreSQL on one machine |
 | [past-scale](measurements/past-scale.md) | The figures of 0.1.0 on up to 1,000 nodes |
 | [scale](measurements/scale.md) | What broke in those runs, and how it was mended |
 | [speed](measurements/speed.md) | The first profiles of the night. *Replaced* |
@@ -238,8 +249,10 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [request-path](measurements/request-path.md) | The rebuilt request path, and what is left |
 | [bulk-jobs](measurements/bulk-jobs.md) | Loading, saving, collecting and repairing: where each aim stands |
 | [tail-at-full-size](measurements/tail-at-full-size.md) | What the slowest requests waited for on 1,000 nodes, and why leaders changed |
+| [tail-of-the-fourth-run](measurements/tail-of-the-fourth-run.md) | Three bursts of refusals on 1,000 nodes, and passes whose workers slowed the hottest leaders |
 | [sweep-at-full-size](measurements/sweep-at-full-size.md) | Why a pass took 285 s on 1,000 nodes: two failures that each cost a mark, and the fixes |
 | [first-minute-at-full-size](measurements/first-minute-at-full-size.md) | Why the third run on 1,000 nodes refused 1.7 million operations, what sets its calm p99, and the fixes in order |
+| [first-reading](measurements/first-reading.md) | What stopped a new reader of the architecture page, and what the shortened manual had lost |
 | [eased-tests](measurements/eased-tests.md) | Fault tests that had been eased |
 | [tests-that-failed-by-chance](measurements/tests-that-failed-by-chance.md) | Tests that failed by chance |
 

@@ -245,7 +245,7 @@ The [journal](../../journal/measurements/past-performance.md) has the figures. O
   drop or undo a change. Such merges now take turns.
 - A merge of two forks that had both merged their parent could report false conflicts, or undo the parent's later changes.
 - A merge could silently drop or undo a change that had come through a third branch, or whose base was no longer stored.
-  It now [finds its base](../../docs/guide/compare-and-merge.md#the-base) through any chain of merges made from this release on.
+  It now [finds its base](../../docs/reference/merge.md#the-base) through any chain of merges made from this release on.
 - A large merge could raise `Unavailable` and finish all the same. That is now `OutcomeUnknown`.
 - A weak read could leave out the client's own commits after a stall of an eighth of its timeout, or while its node reached a
   shard's followers but not its leader.

@@ -60,7 +60,7 @@ Why the prototype gained so much more was not traced.
 - It took 900 lines, and made a second place for each rule about beginning a transaction. A check of mirrors that was written at the same time already had to be added there too.
 - The simulation charges a lane for each fiber that it starts. A direct request was free there, and `SaturationTest` failed once the last fiber was gone. Whoever tries again must first charge requests themselves.
 
-What stays is the room that was made for it: `Preview`, `CommitLoop` and `Basis` out of `Transaction`, `BlindEdits` and `NamedEntities` out of `WritePlan`, and `SnapshotEra` out of `WeakSnapshot`.
+What stays is the room that was made for it: `Preview`, `CommitLoop` and `EditReadSet` out of `Transaction`, `BlindEdits` and `NamedEntities` out of `WritePlan`, and `SnapshotEra` out of `WeakSnapshot`.
 So do `NearAndFarTest`, and a campaign whose users make short transactions at their leaders.
 
 ## What was priced and not built

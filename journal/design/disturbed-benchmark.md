@@ -34,7 +34,7 @@ It needs a C compiler, and one start of the nodes before the load. It slows no r
 
 ## Lost packets
 
-The torture's `Firewall` moved into `tools/bench` and got a second kind of rule. Its cuts tell nodes apart by their own addresses, but
+The torture's `Firewall` moved into `testing/bench` and got a second kind of rule. Its cuts tell nodes apart by their own addresses, but
 a local cluster with TLS has only one. So the loss goes by ports: those on which the node listens, and the pairs of ports of the
 connections that it has opened, from `/proc`. A single port would not do for those, since Linux gives the same one to connections with
 different targets. `netem` would need a queue for each node on the loopback device, and not every kernel has it.

@@ -64,3 +64,17 @@ blocking code from there on, so that it holds up no other.
 
 Listing the incoming links in the client and unlinking them would miss those added since a weak snapshot, and would stop at 100,000 edits.
 So the node does it, at the commit's own read, and a hub's incoming links join the staged delete that large entities already use.
+
+## Times on a real river
+
+These are the times of one Python process on the Texas-Gulf river network of 67,313 reaches, from `clients/python/time-river ./branchgraph rapid_connect.csv`.
+It shared six cores with three nodes, on a machine of 32 cores with a load average of 40 to 47. Each range covers three runs, of seven rounds each.
+
+| | Median, s | On nodes that have just started, s | CPU of the client, s | Of the nodes, s |
+| --- | --- | --- | --- | --- |
+| All reaches and links of a fork into frames, the first time | 0.55 to 0.73 | 1.3 to 1.6 | 0.17 to 0.19 | 0.63 to 0.94 |
+| The same on a further fork | 0.11 to 0.13 | 0.15 to 0.21 | 0.05 to 0.06 | 0.05 to 0.09 |
+| The same once the fork has changed every reach | 1.1 to 1.3 | 1.4 to 1.5 | 0.15 to 0.19 | 1.1 to 1.5 |
+| `write_frame` of one prop to all reaches | 1.2 to 1.5 | 1.8 to 2.1 | 0.08 to 0.11 | 2.0 to 2.4 |
+| 10,000 small commits with `commit_async` | 1.5 to 1.7 | 1.5 to 1.8 | 1.2 to 1.5 | 1.0 to 1.1 |
+| Finding the one dam | 0.05 | 0.25 to 0.30 | 0.01 | 0.05 to 0.07 |

@@ -86,7 +86,7 @@ None had to be restored.
 | `TallyTest` | Its test of the rate search went | Moved to `RateSearchTest`, with the same 92% bound and more cases. |
 | `TransportTest` | Expects the next wire version, not 2 | As strict. |
 | `TestNode` | A failure can be expected | As strict: only `AbsentWitnessTest` sets that, and it then asserts the failure. |
-| `RouteTest`, `PlacementTest`, `OutlineTest`, `Staged`, `ScriptedNode`, `GrpcServerTest`, `StewardTest`, `FileCommandsTest` | New signatures, or a helper moved | No assertion changed. |
+| `RouteTest`, `PlacementTest`, `OutlineTest`, `Staged`, `ScriptedNode`, `GrpcServerTest`, `PlacementControllerTest`, `FileCommandsTest` | New signatures, or a helper moved | No assertion changed. |
 | `torture` | Two new faults; a holder's own snapshot is counted | Stricter. |
 | `torture collector` | It demanded weak reads of each node during a partition, and sent none | A wrong test: any partition failed it, which showed only where `nft` is installed. The demand stays, and the scenario now has the readers. |
 
@@ -159,3 +159,24 @@ An ordinary node's traffic is flat. The catalog leader's is not logarithmic. By 
 the clocks of the same five, and the collector's fence, which then ran on the catalog's leader, asks every
 node directly. At 800 small frames a second that was left as it is. Virtual time charges nothing for computing, so "healthy after" counts round trips
 only, and the processor time of the leader's planning round at 1,000 nodes is not measured here.
+
+## Known traps
+
+Executions that break a simpler design, and the tests that stage them.
+
+| Trap | Test |
+| --- | --- |
+| A fork stamps below its fork point | `ForkTrapsTest.aBranchStampsAboveItsForkPoint` |
+| A replica serves inherited data before it has closed the fork point | `ForkTrapsTest.aLaggingReplicaDoesNotServeWhatAForkInherits` |
+| A fork point is closed outside the log above the ceiling, by a deposed leader, or before earlier commits are applied | `StreamedForkTrapsTest`, and `ForkStreamTest` under random faults |
+| A shard that was only read does not prepare, lock or raise its clock | `TransactionTrapsTest.aShardThatWasOnlyReadPreparesToo`, `whatWasReadIsLockedAgainstWeakWritersUntilTheShardHasPassedTheStamp` |
+| A split loses a prepare, a refusal or an outcome | `aPrepareSurvivesASplitAndADeadGateway`, `aRefusalSurvivesASplit`, `anOutcomeSurvivesASplit`. Participants are named by shard, so a split waits for open prepares |
+| A delete misses a link that was added meanwhile | `aDeleteTakesAlongALinkThatWasAddedWhileItCommitted` |
+| A deposed leader serves a read-only strong transaction | `aDeposedLeaderDoesNotServeAReadOnlyStrongTransaction` |
+| Pruning drops a tombstone that still hides something | `PruneTest.tombstoneStaysWhileItHidesAnInheritedRecord`, `tombstoneStaysWhileItHidesAVersionThatAForkHolds` |
+| The collector's writes undo a user's, or rest on a stale flag | `RevivalTest.deletingACondemnedEntityKeepsItsTargetsAndIsNotUndone`, `oldFlagDoesNotCountForAnEntityThatWasLinkedSince` |
+| The collector's writes count as changes | `olderTransactionDefersTheSweepAndMeetsNoConflictFromItsFlags`, `PassTest.linksThatTheCollectorRemovedMakeNothingYoung` |
+| A sweep removes records without writing them, unseen by caches and diffs | No such case: flags hide nothing, and removal is an ordinary commit. `MirrorCollectionTest.garbageLeavesAMirrorOnlyBySync` follows one through a diff |
+| An abandoned sync run leaves records on some shard | `ChunkSetsTest.runThatReplacesAnAbandonedOneErasesItFromEveryShard` |
+| Pruning under a stalled run destroys the mirror | `pruningUnderAStalledRunSparesThePublishedStamp` |
+| A run comes early, again, or from a base that the mirror has passed | `earlyRunIsSpooledAndPublishedRunIgnoredAndRunWithAPassedBaseBuiltOnThatBase`, `runWhoseBaseTheMirrorSkippedIsRefused` |

@@ -21,7 +21,7 @@ A fault test may be replaced only by one as strict. A model that wrote none of t
 | `torture`'s `corrupt` runs `check` before the next fault | Narrowed, within P1 | Unread damage and a second lost disk are a majority. But damage no longer overlaps a kill or a cut, and no node scrubs its files by itself. |
 | `TransportTest`: order while the socket fills | Weakened, now restored | Each socket got 4 MB in place of 12, and no two senders ran at once. |
 | `BalanceTest`: a returned node leads a shard, where it had to take commits | Weakened, now restored | Packing leaves work where it is. The node must now take commits once the others are short of time. |
-| `BalanceTest` and `StewardTest`: a hot branch must spread on slowed nodes, with three times the writers and a lower `split_load` | The design changed | A branch spreads only when its lane is short of time, so the old forms fail. Deadlines and assertions stay. They now prove less: one that is merely over `split_load` stays where it is. |
+| `BalanceTest` and `PlacementControllerTest`: a hot branch must spread on slowed nodes, with three times the writers and a lower `split_load` | The design changed | A branch spreads only when its lane is short of time, so the old forms fail. Deadlines and assertions stay. They now prove less: one that is merely over `split_load` stays where it is. |
 | Two-cluster merges: every edit also wrote to `root`, so that none cancelled out | Weakened, now restored | 1,200 seeds pass without that write. |
 | Two-cluster merges: a "bases differ" conflict is allowed where Git has none | Needed, now narrower | Without it, 2 of 1,200 seeds fail: a mirror lacks the stamps between syncs, a stated limit. It excused every fact of such a merge, and now only the one so reported. |
 | `ReadingTest`: an object inside a list is refused, where any object was | The promise changed | Import flattens nested columns. |
@@ -364,7 +364,7 @@ The same reader judged `LastCopyTest`, `SimClient` and `SimTransaction` as stric
 | `RevivalTest.transactionsThatOverlap…` | Transactions now overlap and passes run throughout the ten minutes. Each pass must defer, and the first after them must collect. A new test demands the very next pass if the later transaction is on another branch. |
 | `RevivalTest.readAfterTheSweep…` | It makes its demands of a weak transaction again, and also of a strong one. |
 | `RevivalTest.linkOrReadThatRaces…` | A read that is answered must agree with its snapshot. |
-| `StewardTest.aHotBranchSpreadsOnlyWhereThatHelps` | It [was wrong on 1% of seeds](fresh-seeds.md). On six nodes its 24 writers now use five. It demands several shards with different leaders in one `status`, and on three nodes one shard. |
+| `PlacementControllerTest.aHotBranchSpreadsOnlyWhereThatHelps` | It [was wrong on 1% of seeds](fresh-seeds.md). On six nodes its 24 writers now use five. It demands several shards with different leaders in one `status`, and on three nodes one shard. |
 
 Each of the ten bugs that a reviewing model had planted in the consensus was planted again on fd3fb7a1. `LogTrapsTest` caught five, `EntryLogTest` three, and `CatchUpTest` and `OldDiskTest` one each.
 
@@ -761,3 +761,52 @@ A model that wrote none of these changes read them all.
 | Test | Change | Verdict |
 | --- | --- | --- |
 | `ActivityTest.aBranchShowsItsOwnSizeRateAndLastWrite` | The stores are flushed before the crash | Looser by itself, which hid [a bug](../bugs/recovery/restart-forgets-counted-commits.md). So the scene without the flush stays too, as a known issue, and a third test bounds the loss |
+
+## Stuck large deletes
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `StuckJobsTest.largeDeletes` | Its hubs have 31,000 links, not 24,000 | The test was wrong, on 8 seeds of 24. A delete is staged only if records are left once 4 MiB of tombstones are in memory, about 13,200 links, and a page has up to 16,384. With small caches the last page could cross that limit, so the delete rightly committed in one piece and was never stuck. Now it is always staged; the assertions are the same. A second reader of the diff agrees |
+| `OverloadedNodeTest.allThatAreRefusedAfterALongWaitAreTriedAgain` | Its 300 commits went to six branches for a while, and go to one again | Restored by a second reader. It had shown [a fault of the gate](../bugs/clients/gate-holds-a-sound-shard.md), which took an idle shard for a silent one. It is now skipped if the machine takes over 200 ms to make the commits; `ShardGateTest` has that burst without a real clock |
+
+A model that did not write this change read it, and found the test as strict as before. Only the number of links differs. The healthy delete is larger too, and has the same 5 s; both stuck ones must still be waiting when it ends. It passed 12 seeds.
+| `OverloadedNodeTest.allThatAreRefusedAfterALongWaitAreTriedAgain` | Its 300 commits go to six branches of the node, where they went to one | As strict. It needs all 300 at the node, and [the gate](../design/client-shard-gate.md) holds some back on one branch that serves none. Only its author has checked this |
+
+## Chunks behind a lost copyset
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `CarrierTest.noChunkWaitsBehindShardsThatHaveNoMajority` | The mirrors are made before the copyset loses its majority, and filled afterwards | New layers now avoid such shards, so no chunk was stuck any more. Three of nine are stuck again, and the assertions are the same. A second reader of the diff agrees |
+
+## Hot forks
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `HotForksTest.placementSettlesSoonAndDividesOnlyTheForkThatNoLaneCanCarry` | No longer marked. It plays three seeds, of which all must pass, where it had played up to twelve until one failed | The scene and the limits are the same |
+| `Scenarios`, the simulated night's client | It reports the work that waits at a full network card as `Begin.held_back`, as the Java client reports its backlog | The load and its timing are the same |
+## Nodes and clients before 0.4.1
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `IndexUpgradeTest` | Deleted | It tested only a [gate](../design/oldest-release.md) for nodes of 0.4.0. `FirstVersionTest` makes an index at that cluster version |
+| `test_an_index_command_whose_reply_is_lost_acts_once[False]` | Deleted | It played a client of 0.4.0, and was expected to fail. The other case is unchanged |
+
+## The long beat
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `BatchingTest.pipelinedCommitsGetTheLongBeat` | Its client connects to the lane that leads the shard, where it took any lane of that node | The test was wrong on 8 seeds of 20, which had exactly twice the entries. The beat follows a lane's own clients, so commits that another lane passes on get the short one. The limit is the same, and 60 seeds pass |
+
+A model that did not write this change read it, and found the test as strict: the load, the times and the limit are the same, and 25 fresh seeds pass. The Java client does follow a node's hint to the leading lane (`Route.lane`).
+Before, the seed chose the lane, so the test never pinned what commits get that another lane passes on. It still does not.
+
+## A second reading of the tests for hot forks and lost copysets
+
+A model that wrote none of these changes read them.
+
+| Test | Verdict |
+| --- | --- |
+| `HotForksTest` | As strict: the scene and the limits are the same. Three seeds are little to end a known issue with, so seeds 4 to 7 were played too, and passed |
+| `Night` | Lost only a method that nothing calls |
+| `Scenarios` | As strict: the same transactions at the same times. It reports held-back work for full cards, where the Java client does so for refusals, so it does not test that client's count. One failure's message no longer names the branch |
+| `CarrierTest.noChunkWaitsBehindShardsThatHaveNoMajority` | As strict: it still demands three stuck mirrors of nine, and all records of the other six |

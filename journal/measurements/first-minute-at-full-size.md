@@ -111,9 +111,11 @@ The one reason of refusal that the results kept, the last, was this queue.
 | 3 | **Move a shard between copysets in one change.** `Plan.move` fills all three new replicas as learners, and joint consensus swaps the sets. `Balancer.bringHome` then has nothing to finish. As a first step, let it finish a begun move before any split. Aim: the cut's 276,000 | In the simulation, have relief copy a shard, and after each step cut off one node of each set. The clients' side must keep a majority |
 | 4 | **Keep one lost shard from holding up the rest of its branch.** `Conversation` and `Attempts` hold its calls apart, with a bound of their own, and do not send them round other nodes. Confirm the inference first | Divide a busy fork in four, and stop two replicas of one part. No more than a quarter of its weak calls should fail |
 | 5 | **Try a failed branch's sweep again with the same mark**, in `PassRun.visitAll`, while the mark is valid. It should save two of the three attempts | The same stop, for 30 s of a sweep. Count the scans |
-| 6 | **Leave headroom.** `Relief` waits for 95% in a lane's first 30 s, and 80% later. Size the parts of a divided fork for 50%, and give them machines that lead no other forks | A fork at 75% of a lane, and `--disturb stalls` |
+| 6 | **Leave headroom.** `OverloadRebalancer` waits for 95% in a lane's first 30 s, and 80% later. Size the parts of a divided fork for 50%, and give them machines that lead no other forks | A fork at 75% of a lane, and `--disturb stalls` |
 | 7 | **Let a starved leader hand over at the start.** Find out why `SlowLeader` did not; probably no follower looked better. A lane that waits five times as long as it runs should go to any follower that waits much less. Have `prepare` also move leaders off nodes that stay cold | Hold one leader to a fifth of a core from second 0, and the others to two thirds |
 | 8 | **Shorten the strong path and its lease.** Send a transaction to the leader of its hottest entity, and pass the lease on when the commit is prepared there. This needs a design, and a trace of one transaction's rounds before it | One fork on four shards, with 240 strong transactions a second, the night's skew and 4 ms of delay. Measure the hold |
+
+Fixes [2](../design/first-seconds.md) and [4](../design/client-shard-gate.md) have since been built.
 
 The next run should keep refusals by reason and fork, each fork's shards, the gap for each shard, and the time at which each call reached its lane. The first and the last would have settled most of what is inferred here.
 

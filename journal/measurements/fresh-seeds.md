@@ -21,7 +21,7 @@ These failed too. No answer is wrong in any of them.
 | Test | Seed | What happens |
 | --- | --- | --- |
 | `RestTest.aFrozenLeaderIsReplacedAsSoonAsAnAwakeOne` | 1067017, and 8 of seeds 1 to 600 | The followers' timers are a tick or two apart, so the vote is split (1067017) or the first pre-vote is refused (54). The test's 1,050 ms leave no room for a second try. The longest of the 600 took 1,122 ms. |
-| `StewardTest.aHotBranchSpreadsOnlyWhereThatHelps` | 1068002 | Nothing was split. The lead moved at about the time of the test's 50 look-ups, which seem to have counted both leaders. |
+| `PlacementControllerTest.aHotBranchSpreadsOnlyWhereThatHelps` | 1068002 | Nothing was split. The lead moved at about the time of the test's 50 look-ups, which seem to have counted both leaders. |
 | The same | 1068003 | A hot branch on six nodes was not split within 45 s. Not traced. |
 
 Both were traced later, on other seeds.
@@ -29,7 +29,7 @@ Both were traced later, on other seeds.
 - **`RestTest`**, 8 of seeds 1 to 500. In the five that were traced the first pre-vote is refused, and in the two traced further the other follower had missed a tick as it woke. The default `Lane.onMultipleOf`
   rounds a negative clock towards zero, so its timer fires up to 1 ms early. Only the simulation has such clocks, and real lanes do not use that method. With `Math.floorDiv` there and in `LaneDriver.tickBetween`,
   seeds 1 to 150 pass, of which five failed before. That is applied now, and `SimLaneTest` checks it. Seeds 1 to 1,000 pass, and so do 24 from 1067000. A split vote stays possible, as in any Raft, and costs a second try.
-- **`StewardTest`**, 1 of 112 seeds from 1068000 (1068083). The other nodes' lanes were all over half busy, so none had room for half of the shard, and the steward rightly split nothing. The test assumed such room.
+- **`PlacementControllerTest`**, 1 of 112 seeds from 1068000 (1068083). The other nodes' lanes were all over half busy, so none had room for half of the shard, and the steward rightly split nothing. The test assumed such room.
   It now keeps its clients off one node, and reads the leaders from one `status`. 200 seeds from 1068000 pass.
 
 ## On 9063d0c2
@@ -68,7 +68,7 @@ It was not traced, nor run on an earlier commit. It looks like the old remains o
 
 ## After the fixes for false conflicts over garbage
 
-The build had `Studies` and the new rule in `Bygones`. It lacked the later changes for [a busy prop](../bugs/merge/large-merge-holds-its-target.md) and [a collected link](../bugs/merge/collected-link-hides-conflict.md), which have met only the usual seeds.
+The build had `Studies` and the new rule in `PrunableRemains`. It lacked the later changes for [a busy prop](../bugs/merge/large-merge-holds-its-target.md) and [a collected link](../bugs/merge/collected-link-hides-conflict.md), which have met only the usual seeds.
 
 | Test | Seeds | Failed |
 | --- | --- | --- |

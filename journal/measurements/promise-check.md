@@ -2,7 +2,157 @@
 
 `./branchgraph torture promises` is the check. [docs/torture.md](../../docs/design/torture.md) has its list of promises, its work and its rules.
 A model that wrote none of the store made the list from the promises, the interface and the pages under `docs/`, and wrote the
-new clients and judges. Two earlier checks, described [at the end](#the-earlier-checks), were thrown away after use.
+new clients and judges. Two earlier checks, described [at the end](#the-earlier-checks), were thrown away after use. [The check of 0.7.0](#the-check-of-070) was [repeated after the last fixes](#the-repeat-after-the-last-fixes).
+
+## The repeat after the last fixes
+
+Another model, which wrote neither the store nor [the check of 0.7.0](#the-check-of-070), read that check's judges against the promises and the guarantees, and then ran it once on c4bcd7a7.
+**P1 to P7 held, and no answer was wrong.** The check still exited with a failure, for [two objections](#its-two-objections).
+
+### Rules that were made stricter first
+
+The check's author had eased some rules after reading records. These changes were made before the run.
+
+| Rule | Before | Now |
+| --- | --- | --- |
+| Errors of `--json` | `NodeLost`, `CutOff` and `Contended` passed for `Unavailable`. | They are violations, also from `import`. |
+| A snapshot is over 5 s old only in a cut | Any cut excused every client. So did two nodes' deaths within 8 s, even one after the other. | A cut of one node or link excuses only clients that are confined to its ends. Others need two nodes down or cut off together, give or take 3 s. Lost replies to clients excuse nobody. |
+| A starved machine | It excused missed deadlines, and also old snapshots, though overload must end in `Unavailable`. | It excuses nothing. The probe never found the machine starved in this run. |
+| An old copy of a branch's name | Allowed on a node that is cut off. | Unchanged, since the guarantees allow it. When the cluster is cut in halves both are excused, as the record does not say which has the catalog. |
+
+Dead nodes still count as a cut. The guarantees define a cut as a node that takes no connection.
+
+### The run
+
+It took 756 s on 18 cores of a machine with 32, at a load of 17 to 49 when the parts ended.
+
+| Part | Transactions | Commits | Other calls | Faults |
+| --- | --- | --- | --- | --- |
+| Core | 66,593 | 31,235 | | 39 |
+| Wide | 137,810 | 101,672 | | 47 |
+| Cuts | 17,896 | 9,241 | | 7 |
+| Features | 24,091 | 9,979 | 3,717 | 58 |
+| Imports | | | 777 | 45 |
+| From 0.6.0 | 58,308 | 26,792 | 5,632 | 47 |
+| From 0.4.1 | 46,246 | 21,397 | 1,294 | 47 |
+| All | 350,944 | 200,316 | 11,420 | 290 |
+
+| Promise | Cases | Verdict |
+| --- | --- | --- |
+| P1 | 4,290 | Held, with 345 tries without a majority and 878 unknown outcomes |
+| P2 | 1,630,724 | Held |
+| P3 | 622,623 | Held |
+| P4 | 257,350 | Held. All 470 old snapshots passed the stricter rule, and the worst lag otherwise was 2.0 s |
+| P5 | 203,413 | Held |
+| P6 | 4,512 | Held. 215 looks found a cycle gone |
+| P7 | 1,626 | Held |
+| Merges, diffs, digests | 439 | Held, with 257 merges |
+| `merge B@WHEN`, rebase | 260, 126 | Held, with 87 merges and 63 rebases |
+| Log, watch, history | 131,266 | Held |
+| Files and arrays, labels, rules | 415, 6,890, 707 | Held |
+| Import | 779 | The data of all 33 imports held. The 22 by this build carried on. One of 11 by the command of 0.6.0 did not |
+| Backup | 33 | Held, with three restores |
+| Bolt, the command line | 1,011, 120 | Held |
+| Healing, upgrades | 192,413 | Held |
+| Only documented errors | 363,020 | Held |
+
+The judges named all 42 planted flaws. None of those tests the stricter rules themselves.
+
+### Its two objections
+
+| Symptom in the record | Whose | Cause |
+| --- | --- | --- |
+| In the upgrade from 0.6.0, an import ended in `Unavailable`, with no majority of a shard, while one node was paused and the cluster cut in halves. Running it again finished it. | The product's, in the old release | That part imports with the command of 0.6.0, which lacks the retries of c4bcd7a7. The record does not name the call that failed. In the staged 30 s without a majority, 8 of 8 imports by c4bcd7a7 carried on, where 3 of 8 had given up. It is a [known issue](../../docs/reference/known-issues.md#clients-and-bolt) of the old command. |
+| In the upgrade from 0.4.1, a client was still at work 75 s after the last fault, so the check called itself incomplete. | Very probably the check's | The client's other threads had ended. One of its two slow readers began a transaction 89 s before it was killed. Those sleep for up to 48 s after each of three reads, which exceeds 89 s about one time in four. The record has only finished transactions, so it cannot rule out a read that hung. That reader writes nothing: every commit was resolved, and the final reads and `check` passed. |
+
+### What the repeat did not check
+
+- All that [the first run did not](#not-checked).
+- Commits after c4bcd7a7. When this was written, the only one of code was f2795202, on the Python client's signals.
+- `scan(inherited=False)` on copies, which 8c2b36ff fixed, and the division of a hot fork, which this load is not built to cause.
+- Three rules keep some slack. A call with a timeout of 5 s may take 7. A watch may end in `Expired` at any age. A refused transaction of several edits that creates or deletes may give `NotFound` or `AlreadyExists` if any refusal was true.
+
+## The check of 0.7.0
+
+A model that wrote none of the store listed the promises from the brief, the guarantees and the guides, recorded real clients on real nodes, and judged the record.
+The judges are Python programs that import nothing of the product or of `torture`. Only "replicas agree" rests on the product's `check`.
+The part for plain transactions was adapted from a model's check of 0.4.0. The programs are not in the repository.
+
+### Method
+
+Two faults at a time were drawn from: a kill of one, two or all nodes; an orderly stop; a pause or stutter; a cut of a node, a link, one direction or half the cluster; lost packets,
+resets and lost replies; an empty or an old disk; a split, move or retirement; and a kill of the sync partner. Retention was 20 or 40 s, so collection ran throughout.
+
+| Part | Nodes | Work | Transactions | Commits | Other calls | Faults |
+| --- | --- | --- | --- | --- | --- | --- |
+| Core | 5 | Python and Java: reads, edits, forks, tags, merges, collection, sync, log, watch | 42,928 | 19,217 | | 54 |
+| Wide | 5 | `main` on 18 shards, and floods of pipelined adds | 111,964 | 88,715 | | 57 |
+| Cuts | 3 | Cuts of 15 s and frozen majorities, with a read and a commit through each node every 200 ms | 20,007 | 10,215 | | 9 |
+| Features | 5 | Files, arrays, labels, rules, `merge B@WHEN`, rebase, Bolt, the command line, export, backup, restore | 5,105 | 1,798 | 1,648 | 39 |
+| Imports | 4 | Loads by files of 52,000 rows, whole and in two parts, some killed and run again | | | 1,039 | 40 |
+| From 0.6.0 | 4 | Old and new clients through a rolling upgrade, with the features by the old client | 31,216 | 14,155 | 3,222 | 41 |
+| From 0.4.1 | 3 | The same, with the features after `upgrade finish` | 27,201 | 12,318 | 14 | 17 |
+
+In an upgrade, one node went back to the old release once, one was killed instead of stopped, and faults came between the steps.
+The figures are of one run on dc6a3e49, on 12 cores of a machine with 32 and a load of 30 to 110. The last part ended early, just after `upgrade finish`, when a call of the check's own
+timed out in some seconds in which all three running clusters nearly stood still. That left 17 commits unresolved. That part was then run alone to its end: 58,550 transactions, 27,024 commits, 1,621 other calls and 41 faults.
+Its one objection was a deleted branch that a client, confined to one node, found by name during a one-way cut. The guarantees allow that if the node was the cut-off one, which the record did not note. It does now.
+
+The features were also run again, with 21,054 transactions, 38 merges of a stamp, 30 rebases and 46 faults. No answer was wrong, and one import of 8 gave up as described below.
+One snapshot took 52 s to refill an old disk there, which was not traced. The table has neither of these two runs.
+
+### Verdicts
+
+A case is one rule applied to one recorded call, so a call can count several times.
+
+| Promise | How it was judged | Cases | Verdict |
+| --- | --- | --- | --- |
+| P1 | No commit is acknowledged without a majority (456 tries). Each of 1,574 unknown outcomes resolves, and the answer stays. A lost commit shows under P3 | 5,641 | Held |
+| P2 | Strong reads are replayed at their commit's stamp, and have all that was acknowledged. Refusals were true, calls end in time, and links at a hub never conflict | 919,842 | Held. Broken before 92e54632, below |
+| P3 | Every read equals a model that replays the commits up to its stamp. Stamps are unique, and rise for each client | 419,843 | Held |
+| P4 | A snapshot lags by at most 5 s or says so, and is old only in a cut. Reads go on on both sides (790), and converge. The worst lag otherwise was 2.0 s | 149,021 | Held |
+| P5 | A fork reads as its parent at the fork point, plus its own commits (414 reads), and its stamps lie above that point | 147,863 | Held |
+| P6 | Cycles are cut loose and then left, linked, kept or held. 167 looks found one gone, none in part or early, and all 75 saved ones stayed | 3,906 | Held |
+| P7 | Mirrors equal the model at their stamp and never go back, through 45 syncs, and 5 exports that were each applied again | 1,474 | Held |
+| Merges, diffs, digests | 154 merges land once, and the replay includes them | 297 | Held |
+| `merge B@WHEN` | 9 merges of files, arrays and props, while the source is written on, bring exactly that snapshot, and the log names it | 27 | Held |
+| Rebase | 11 rebases beside a writer keep all its acknowledged commits | 22 | Held |
+| Log, watch, history | Each commit once, whole and in order | 80,955 | Held |
+| Files and arrays | Reads of 5 files and 18 chunks equal the model of 1,124 tries to write. Blocks are used again while the collector removes chunks | 148 | Held |
+| Labels | Whole and current through each node. A copy has the commits before its labels | 4,064 | Held |
+| Rules | 133 proposals race for one code or the two directions of a link. No snapshot breaks a rule, and all 32 refusals were true | 209 | Held |
+| Import | 14 loads by files show all rows or none, and equal their files, also on a mirror and after later faults. So do 12 imports by commits at their end | 1,019 | The data held. One of 26 did not carry on, below |
+| Backup | Two restores of backups that were made under faults equal the model, with labels and rules | 20 | Held |
+| Bolt, the command line | Each entry of a ledger takes the next number. Acknowledged ones last, in real-time order, and refused ones are absent | 431, 65 | Held |
+| Healing, upgrades, errors | No node stops by itself, `status` gets healthy, `upgrade finish` succeeds, and calls end only in documented errors | 377,035 | Held |
+
+The judges were then given 42 copies of these records, each with one planted flaw, such as a lost commit, a stale read, half an import, a cycle past a rule or a merge that took later commits. They named all 42 under the right rule.
+
+### What it found
+
+| Symptom in the record | Cause | Outcome |
+| --- | --- | --- |
+| **In an upgrade from 0.4.1, commits without a condition raised `ConditionFailed`:** 3 of 59,904 transactions, and a fourth whose condition held. | [Failures changed their kind](../bugs/replication/failure-kinds-shift-in-an-upgrade.md) between releases. | Fixed in 92e54632. Staged on three nodes, a false `require` through the node of the other release gave `Unavailable` before, and gives `ConditionFailed` now. |
+| An import ended in `Unavailable` while two nodes were down, though it should carry on. | Its lookup of the branch, and of the stamp at which a comparison begins, are not retried. Staged, 3 of 8 imports gave up in 30 s without a majority. | Fixed in c4bcd7a7. |
+| `--json` gave the error `NodeLost`, which no page names. | The command prints the class's name, also for the private kinds of `Unavailable`. | Fixed in 970aa783. In this run the judge took those kinds for `Unavailable`. |
+| On 7c904327, three weak reads had the greatest age 5 to 11 s after the last fault. | Probably the slow comparison of shards after all nodes had restarted, a known bug. | 23bf535f fixed that, and the run above had none. |
+
+### Wrong guesses
+
+- The first imports showed rows in part. They ran in a fork of an empty `main` that was filled later, and such an import rightly commits. Loads by files now have a cluster of their own.
+- A run showed 97 wrong reads on one fork. A Java client's resolver had died at its start, so the model lacked commits. The verdict now says when a record is incomplete.
+- The judge allowed old snapshots only in cuts by the firewall. Two dead nodes are a cut too, since they take no connection. It now allows them then, and still not beside one.
+- 55 commits outlasted their timeout, all within the same 13 s, while two other clusters also failed to heal within 105 s. The machine was probably starved, and the run above had none.
+  The check now probes its machine, and counts missed deadlines apart while the probe is slow. It excuses no wrong answer.
+
+### Not checked
+
+- Real power loss, damaged or full disks, wrong clocks, boots, `revive`, separate machines, TLS and S3.
+- Rights, quotas, `cancel`, changes of retention, limits on sizes and memory, the console, and export to tables.
+- Cypher beyond a few queries, indexes, frames but for the imports' rows, picks, reverts and resets, and merges' conflicts other than by `prefer`.
+- Files from Java, xarray's appends, and stores across branches. Neo4j's JavaScript driver.
+- An upgrade from 0.5.0, and old partners.
+- Scale. The graphs were small, and the cluster made at most some hundred commits a second. Merges of files, rebases and restores have only the few cases above.
 
 ## Why it is kept now
 

@@ -75,3 +75,38 @@ On Texas's `main`, the `query` command took 1.8 to 2.2 s for a look-up, all upst
 
 The best of three rounds after each of three restarts, with unchecked answers, gave 3.76, 1.69 and 1.68 ms for the top ten (LadybugDB: 3.82, 4.18, 3.66), and 7.4, 4.9 and 5.4 for groups (8.5, 9.2, 9.0).
 Three new clusters under `scripts/time-queries` did not repeat that: 6.5, 8.4 and 7.3 ms, and 8.8, 12.7 and 13.4. The manual has those. They had had less warm-up, and the machine was overloaded, so a quiet run has yet to settle it.
+
+## Beside Neo4j and LadybugDB
+
+A river of a million reaches, 5,000 deep, and a fork that has changed the runoff of 1% of them. Three nodes with default settings shared four cores of an AMD EPYC with the Python client, and queries were strong.
+`scripts/time-queries` asks each question for 2 s, takes the median of the next second, and checks every answer. These are the first queries of a new cluster. Each cell is the range of three runs, in ms.
+
+| | First query | Then | `main`, one run | Faster peer |
+| --- | --- | --- | --- | --- |
+| Filter and top ten | 1,600–3,700 | 5.1–10 | 6.2 | 4.9–5.5 (L) |
+| Count and sum in 100 groups | 900–2,200 | 9.9–16 | 14 | 10–13 (L) |
+| Sum over all that is upstream | 4,000–6,900 | 11–14 | 14 | 1,400–1,500 (N) |
+| The 5,000 reaches down to the outlet | 54–76 | 6.8–9.6 | 11 | 12–18 (N) |
+| The same as `nodes(p)` | 110–130 | 7.7–11 | 13 | 18–25 (N) |
+| Shortest path | 28–42 | 5.3–5.4 | 8.0 | 580 (N, two runs) |
+| Two hops | 6–10 | 0.8–0.9 | 2.3 | 1.4–1.5 (N, two runs) |
+| Look-up by an indexed code | 2,200–2,400 | 0.7–0.8 | 2.2 | 0.1–0.2 (L) |
+| Count of headwaters | 970–1,300 | 5.4–6.4 | 7.6 | |
+| Median | 490–590 | 320–370 | | |
+
+N is Neo4j Community 2026.08.1 over Bolt, and L is LadybugDB 0.22.3 inside its client. Each ran at the same time on four other cores, had the same river, and was asked from Java. Their figures are the best of up to three rounds.
+
+Scans get faster once their code is compiled. Below is the script's second round on the fork, with only these two questions, in each of three runs. Other work kept the machine's 32 cores busy, at a load of 48 to 80.
+L ran after each on the same four cores, and has the range of its three rounds. All answers were checked.
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Filter and top ten | 6.5 (L: 3.7–6.4) | 8.4 (L: 4.7–6.3) | 7.3 (L: 7.2–7.4) |
+| Count and sum in 100 groups | 8.8 (L: 8.6–14) | 13 (L: 9.0–16) | 13 (L: 16–19) |
+
+- The top 20 in each of 200 forks of Texas's 67,313 reaches (`--scenarios 200`) take 240 ms, and 2.2 s the first time. This and the following are single runs.
+- With 20,000 braids (`--braids`), the upstream sum takes 30 ms, all that lies downstream 46, and the shortest path 109.
+- Among 3,504 airports (`--airports`), the top ten take 2.4 to 4 ms, groups 5 to 6, a shortest path 4 to 6, and two hops from Frankfurt 12 to 14.
+- On 24 nodes that share 20 cores, the fork takes 18 ms for the top ten, 14 for groups, 14 for the sum, 10 to the outlet, 8 for the shortest path, and 3.6 for a look-up. `main` takes 24 to 35 for each of the first five, and 12 for a look-up.
+
+In a profile of a small night on three nodes, with one prop of eight indexed, the index took 0.1% of the processor time, and 0.7 to 0.9% once every fork had been searched.

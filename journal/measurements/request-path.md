@@ -1,6 +1,6 @@
 # The rebuilt request path, and what is left
 
-[Performance](../../docs/reference/performance.md) has the runs. Most aims were missed. This page says what each step gained, and where the rest of the time goes. The old path is commit ef4a378d.
+[Performance of 0.4.0](performance-0.4.0.md) has the runs. Most aims were missed. This page says what each step gained, and where the rest of the time goes. The old path is commit ef4a378d.
 
 ## Each step by itself
 

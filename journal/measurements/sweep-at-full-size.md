@@ -4,7 +4,7 @@
 
 **Answer.** Not for deletions: none had begun when the night ended. The pass failed twice, and threw away a finished mark each time. Those attempts took 189 s. The third took 96 s, so the limit is missed without any failure too.
 
-1 and 2 are [fixed in the simulation](#what-has-been-done), and have not run across machines. 3, 4 and 5 are open, and their tests are not written. Seconds count from the start of the night.
+All five have been [worked on in the simulation](#what-has-been-done); the times across machines are in [the whole test](whole-test-full.md). Seconds count from the start of the night.
 
 ## What the coordinator's log shows
 
@@ -125,6 +125,77 @@ The flags and calls that the failed try left are those that a second attempt has
 
 15 fresh seeds of the campaign pass with both fixes. No test stages a split between two tries of a barrier.
 
-## For the next run
+**The repair (3).** A worker's scan waits a minute for a shard, in place. Putting the range back would only have let the others finish sooner, and the mark needs all of them. Problems count only in a row.
+A sample and a dry run still give up after 15 s. The price is that a pass whose shard is lost for good takes minutes longer to say so. The survey still asks the workers.
 
-Fetch the nodes' logs after the last pass has ended, write that pass's steps to the benchmark's results, and count the tries of barriers and of wide commits.
+**The lost survey (4).** `Mark.finishedPlan` throws once the mark is beyond repair.
+
+| Test in `WorkerFaultsTest` | Without the fix, 3 seeds | With it, 6 seeds |
+| --- | --- | --- |
+| `aRepairOutlastsAShardThatIsOutOfReachForOverHalfAMinute` | All eight workers scan for a second mark | Only the replacement scans |
+| `noSurveyReadsOnceTheMarkIsBeyondRepair` | 31 to 33 reads after the repair has failed | None |
+
+**The time without a failure (5).** The figures for the full size are arithmetic, from the code's own prices.
+
+| Step | What it waited for | Change |
+| --- | --- | --- |
+| Trace | 2,000 hops in a row, since [the shortcuts failed](../bugs/collection/shortcuts-fail-after-a-load.md) | The type of link breaks ties of age: 17.4 s became 0.56 in the simulation |
+| Deletion | [Up to 1,000 questions in a row](../bugs/collection/wide-commit-asks-nodes-in-turn.md) before each attempt | They go side by side: 1.9 s became 0.57 on 32 simulated nodes |
+| All of the sweep | The pacer. It charges about 500 core-seconds, most of them other nodes' work, to 64 members. These stay at the floor, since a call to hundreds of shards always counts as slow. That is 9.6 cores, of the 150 that the cluster's floors add up to | A member has the floors of the holders that it stands for, up to one core, and so has a mark's worker. There are up to 128 members |
+| Survey and deletion | 21 and 60 lots in a row, each as slow as the slowest of 200 shards | Eight at once, so 3 and 8 waits |
+| Ids | Three lots in a row, each with a call to every shard | One lot, and so a third of the calls |
+| List, and the sample | 7 and over 20 waits in a row | 2 and 5 |
+| Barriers | Four in a round | Three: the fence's also serves the report |
+
+The higher floor and the lots at once were timed together, on 270 simulated nodes with 400 shards, a round trip of 2 ms and clients on every node. A member stands for three holders there, and for eight at full size.
+Each row is one seed, with 20,000 entities in two deletions. Without stalls the pacer leaves its floor by itself, so only stalls show the gain.
+
+| Lanes stall | A member stands for | Survey | Condemn | Delete | The pass, s |
+| --- | --- | --- | --- | --- | --- |
+| Never | 1 | 1.4 | 0.6 | 3.4 | 5.8 |
+| Never | 3 | 0.7 | 0.4 | 3.7 | 5.2 |
+| For up to 80 ms, in 1% of their turns | 1 | 4.9 | 1.1 | 11.0 | 19.8 |
+| The same | 3 | 1.9 | 0.7 | 7.2 | 12.5 |
+
+By my estimate the full size now takes 30 to 40 s, of which the fence may wait 8 for open transactions. 30 fresh seeds of the campaign pass.
+
+A sweep on up to 128 nodes is paced as before. The scan is unchanged: its ramp alone makes half a core-second take 4.5 s, and it is the step that clients feel.
+The coordinator's log now also has the time of the shortcuts and of the barriers, and counts batches, revisions, rounds, barriers, deletions and the tries of the last two.
+
+**Passes back to back.** The benchmark asks for one every 20 s. Left alone, the coordinator pauses twenty times as long as its last mark took.
+A pass already skips its mark for a retention after one that reached everything. In the third run garbage was there all night, so every mark was needed. I changed nothing there.
+
+## The fourth run: deletions wait for rescues
+
+At 47a747cd no pass failed, but the one that removed 389,012 entities took 115 s. `delete` had 87 s of them, with 450 commits and 541 tries. The next spent 35 s there for 10,013 entities, with 23 commits.
+
+**Shown.** The first two deletions removed 8,536 and 17,008 entities, within 13 s. So the garbage had been cut into about 24 deletions, for 128 members. No other ended for 50 s, and the rest had about 19 commits each.
+Six passes in a row removed 389,012, 10,013, 625, 194, 73 and 83 entities. That is exactly the 400,000, so each pass spared some: 10,988 the first, 975 the second.
+
+**Inferred.** The night's garbage links to live entities, and a client that reads their incoming links pardons it. One pardon between a deletion's snapshot and its commit fails all of it, and one of 17,000 entities takes seconds.
+`Deletion` then tried its halves in turn, each with its own reads and its own commit on thousands of shards. The second half began with the snapshot of the first, and so met every pardon since.
+
+**Not the cause.** A lock or a changed leader costs a try, and there were only 1.2 for each commit. So the hub is not it.
+
+| Change | `delete` in the simulation, s | Collected of 3,200 |
+| --- | --- | --- |
+| None, 4 seeds | 8.8 to 9.5 | 96 to 760 |
+| After a conflict, four parts go side by side from one new snapshot, 4 seeds | 2.5 to 7.4 | 864 to 2,688 |
+| And beside clients the garbage is spread over all members, 12 seeds | 2.5 to 4.3 | 1,992 to 2,688 |
+
+That is `ManyNodesTest.steadyRescuesDoNotMakeDeletionsWaitForEachOther`: 12 nodes, 48 shards, 20 ms for a message, and a rescue every 20 ms. Each part is judged and committed by the same rules as before.
+The price of spreading is more prepares where nothing conflicts: at full size 128 wide commits in place of 24. Those of the run were 541, but over 87 s, so clients may feel the shorter burst more.
+
+**`condemn` and `lift`** took 2 to 10 s and up to 8 for a few hundred entities. By the code, up to 4,000 flags are one request, whose member committed on four shards at a time: 500 waits in a row for 2,000 shards.
+A member now has four commits under way for each holder that it stands for, so 32 at full size. The same goes for the coordinator's lifting from spared entities. Up to 128 nodes nothing changes.
+
+**Not done.**
+
+- None of this has been timed across machines. The mark alone took 14 to 23 s beside the night, so a pass with much garbage may still miss 30 s.
+- The trace still sends about a million batches, since a worker sends whatever it has as soon as the last batch is answered. A millisecond's wait would merge them, but lengthen every hop.
+- The scan (4 to 14 s) and the shortcuts (3 to 6 s) are unchanged. So are the barriers, which once took 10.6 s in a pass, with 6 tries for 3; I did not find out why.
+- A conflict does not say which entity was pardoned. If it did, a deletion could leave that one out and need not read the others again.
+
+## Taken back
+
+103f38df, which spread the deletions over the whole crew and retried them side by side, was reverted with its test. In [the fifth full run](whole-test-full.md#the-fifth-run-the-whole-ten-minutes) the deletions took 400 s with it, against 87 s in the fourth without.

@@ -4,7 +4,7 @@ The whole test syncs 50 million records while a node of the partner's twelve is 
 ce806c46 took 108 s. 3164cb16e had carried 39 million after 106 s, when the machines were given back, and would have needed about 120 s. Each is one run, on different machines.
 
 **The partner was not idle. It did the same work again and again.** The likely cause is a change of ours, ce9341fd5: [keeping all twelve nodes leading](../bugs/sync/a-third-of-the-partner-leads.md) tripled the calls that the sender allows itself,
-and the queue at the partner became as long as a call may last. That is inferred from the partner's samples and the code. It has not been reproduced, and **nothing is fixed yet**.
+and the queue at the partner became as long as a call may last. That is inferred from the partner's samples and the code. It has not been reproduced. The three fixes below have since been [built](../design/sync-queue-and-restarts.md).
 
 ## What is shown
 

@@ -190,3 +190,79 @@ What I had got wrong: I had put the second run's p99 down to the generators. The
 3. [The sync during crashes](sync-at-full-size.md), which probably queues more than its calls' deadline allows, now that all of the partner's nodes lead.
 4. The cost, which is 1.6 times the limit even late in the night. No design that halves it has been found. The known levers are 48 forks a lane (up to 15 cores), a beat of 12 ms (a tenth of the leaders' cost) and code that is compiled before the night (14 cores). The first two lengthen the tail.
 5. The calm p99 of about 90, 80 and 300 ms, with 19 changes of leader a second.
+
+## The fourth run: with the first minute's, the sweep's and the sync's fixes
+
+The questions, which only the full size can answer: are [the hottest forks](../design/hot-forks.md) divided within seconds, and does the night start without [a storm of connections](../design/first-seconds.md)?
+Does a pass end within 30 s beside the night, and the sync within 100 s through its crashes?
+
+47a747cd ran on the same numbers of machines with a night of 300 s, in about 330 core-hours. Its hosts lost 73 cores to their hypervisors, against 58 in the third run.
+
+**It is the first run in which every check of the answers passed: the benchmark's, 2,601 digests and `torture`. It refused a sixteenth as much as the third, but still missed every limit on time and cost except the end of refusals after the heal.**
+
+| Phase | Took | The limit, as above | Half; nine tenths; the last finished | Computing; network; disk; stolen; idle, % | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| Founding | 72 s | 9 s | Hosts: 68; 70; 72 s | Not sampled | All wait for the last host, which started 33 s after the first |
+| Loading | 82 s | 9 s | Generators: 73; 76; 76 s | 32; 7; 1; 10; 51 | No tail |
+| `branch prepare` | 92 s | About 25 s | Cut off | 52; 0; 0; 5; 43 | 73 nodes were not fully warm by then |
+| The night's first 90 s, with the sweep of 389,000 entities | 191 cores; 92,000 refused | 29 to 51 cores; none | Edits: median 15 to 20 ms; slowest 1% 2.4 s in the first 20 s, and 0.12 s after a minute | 24; 16; 1; 9; 50 | More work: the hottest forks, until they were divided |
+| Seconds 90 to 145 | 153 cores | The same | Edits: 14 ms; 80 to 90 ms. Strong: 31 ms; 230 to 490 | 19; 13; 1; 8; 59 | See [the tail](tail-of-the-fourth-run.md) |
+| The faults, 37 s | 172 cores; under 700 refused | None | Edits: 16 to 18 ms; 0.1 to 0.4 s | 21; 15; 1; 8; 54 | A fault |
+| Seconds 195 to 295 | 148 cores | The same | Edits: 15 ms; 86 to 140 ms, but 520 in one period of 20 s | 18; 13; 1; 9; 59 | The same page |
+| The pass that removed most garbage | 115 s | About 23 s | | Within the night's | Waiting for others: its 450 deletions took 87 s. Its mark took 18 s, against 35 |
+| The sync, through 36 crashes | 115 s | 16 s | Records: 70; 100; 115 s | The partner: 42 busy; 1; 13; 44 | Faults, and then a tail at half the rate |
+
+| The verdict | Third run | Now | Limit |
+| --- | --- | --- | --- |
+| Cores | 189, over 240 s | 171, over 300 s | 100 |
+| p99 outside the faults, ms | 1,800, 1,700, 3,200 | 340, 250, 1,100 | 50 |
+| Refused outside the faults | 1.7% | 0.11% | 0.01% |
+| From the heal until nothing is refused; until all limits hold | 5 s; never | At once; never | 10 s |
+| The longest that a branch could not commit | Over 10 s | 1.2 s | |
+| The pass with a killed worker | Not tried | 76 s. Later passes took 27 to 41 s | 30 s |
+| The sync | 39 million records in 106 s | 50 million in 115 s, with 8 calls repeated | 100 s |
+
+All the day's changes ran together, so this run does not say what each gained. It had two options of the JVM that keep cold code from being compiled again. Those were [taken back](../design/first-seconds.md) afterwards, since they slow warm code.
+
+## The fifth run: the whole ten minutes
+
+The question: what is the verdict of the release's code over the test's full length, with the fourth run's causes worked on?
+
+8c2b36ff ran for 600 s, in about 460 core-hours. It is the only run of the test's full length.
+
+**All checks of the answers passed again, and every figure of time and cost but the pass with a killed worker was worse than in the fourth run.** Its machines were much noisier: their hosts withheld about 120 cores, against 70, and loading, whose code was the same, took 116 s against 82.
+The build also differed, so one run of each cannot part the two causes.
+
+| Phase | Took | The limit, as above | Half; nine tenths; the last finished | Computing; network; disk; stolen; idle, % | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| Founding | 102 s | 9 s | Hosts: 93; 95; 102 s | Not sampled | All wait for the last host, which started 40 s after the first |
+| Loading | 116 s | 9 s | Generators: 100; 102; 102 s | 22; 12; 1; 13; 52 | No tail |
+| `branch prepare` | 97 s | About 25 s | Cut off | 48; 5; 0; 8; 39 | 172 nodes were not fully warm by then |
+| The night's first 150 s | 244 cores; 911,000 refused | 29 to 51 cores; none | Edits: median 23 to 45 ms; slowest 1% 0.4 to 2.8 s | 31; 19; 1; 16; 34 | Half of the refusals came in the first 30 s, on colder code. A second burst began with the sweep's deletions |
+| Seconds 150 to 290 | 159 cores | The same | Edits: 17 to 20 ms; 140 to 300 ms. Strong: about 42 ms; 0.6 to 2.3 s | 20; 14; 1; 15; 50 | Not traced |
+| The faults, 39 s | 202 cores; about 60,000 refused | None | Edits: 27 ms; 0.9 s | 25; 15; 1; 14; 44 | A fault |
+| Seconds 390 to 595 | 176 cores | The same | Edits: 19 ms; 130 to 310 ms | 22; 16; 1; 15; 46 | Not traced. Marks ran back to back |
+| The pass that removed most garbage | 464 s | About 23 s | Entities: 175; 400; 459 s | Within the night's | Waiting for others: for its last 280 s it made one deletion a second |
+| The sync, through 36 crashes | 170 s | 16 s | Records: 118; 156; 170 s | The partner: 36 busy; 1; 15; 49 | Faults. It also stood nearly still for 10 s, three times, and repeated 897 calls. That is not traced |
+
+| The verdict | Fourth run | Fifth | Limit |
+| --- | --- | --- | --- |
+| Cores | 171 | 194 | 100 |
+| p99 outside the faults, ms | 340, 250, 1,100 | 810, 690, 2,500 | 50 |
+| Refused outside the faults | 0.11% | 0.45% | 0.01% |
+| From the heal until nothing is refused; until all limits hold | At once; never | At once; never | 10 s |
+| The pass with a killed worker; the longest pass | 76 s; 115 s | 57 s; 464 s | 30 s |
+| The sync | 115 s | 170 s | 100 s |
+
+**One change was taken back because of this run.** 103f38df spread a sweep's deletions over 128 nodes at once, which was three times as fast in a simulation of 12 nodes. Here the deletions took 400 s against 87, and clients were refused 375,000 times as they began.
+The survey before them was five times slower too, so noise and overload may explain much of it. But the change showed no gain, and the old way has had a better run. A likely cause is that so many commits on thousands of shards each timed out, and fell to the coordinator, which runs two at a time; that is inferred. So the release has the fourth run's sweep, and that exact build has not run at full size.
+
+The other differences stay. The first 30 s refused five times as much, perhaps partly for lack of the two options of the JVM, but warm nodes would pay for those all night. The sync's [reserve](../design/sync-reserve.md) showed no gain here; the stalls above came before and after it began.
+
+### What stands in the way
+
+1. **The cost.** Leaders of forks take 72 to 98 cores by themselves, and pay by the beat. Handovers spread them over 200 to 340 nodes, and nothing gathers them again. On a quiet machine a commit costs [a third more](performance-0.7.0.md) than in 0.4.1, before fast takeover.
+2. **The strong p99.** Its median is 31 to 44 ms, so hardly any stall fits under 50.
+3. **The first seconds.** A hot fork is known only once it is overloaded, and its refusals until then exceed the whole night's allowance.
+4. **Deletions are commits on thousands of shards.** A sweep within 30 s needs each shard to delete its own condemned entities after one decision.
+5. **The partner's cold restarts** halve its rate during the crashes.

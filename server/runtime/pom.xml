@@ -6,7 +6,7 @@
   <parent>
     <groupId>org.branchgraph</groupId>
     <artifactId>branchgraph-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>branchgraph-runtime</artifactId>

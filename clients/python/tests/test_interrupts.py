@@ -1,6 +1,7 @@
 """Ctrl-C at each point of a call at which Python could deliver it."""
 
 import itertools
+import signal
 import sys
 import threading
 from collections.abc import Callable
@@ -14,6 +15,7 @@ from reading import props
 
 from branchgraph import Branch, Error, OutcomeUnknown, Transaction
 from branchgraph._config import load
+from branchgraph._exit import Thread
 from branchgraph._nodes import Nodes
 
 
@@ -35,6 +37,16 @@ def interrupted(call: Callable[[], object], point: int) -> bool:
     finally:
         sys.setprofile(None)
     return False
+
+
+def test_an_interrupt_while_a_thread_starts_leaves_sigterm_unblocked() -> None:
+    for point in itertools.count():
+        was_interrupted = interrupted(Thread(daemon=True).start, point)
+        blocked = signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+        assert signal.SIGTERM not in blocked, point
+        if not was_interrupted:
+            break
+    assert point > 5
 
 
 def has_committed(transaction: Transaction) -> bool:

@@ -23,7 +23,6 @@ from branchgraph import (
 )
 from branchgraph._conversation import Conversation
 from branchgraph._errors import NodeLost
-from branchgraph.v1.query_pb2 import Query
 
 MANY = 200_000
 
@@ -133,16 +132,9 @@ def test_a_frame_that_is_written_back_changes_nothing(branch: Branch, levels: li
         assert str(list(branch.query(read))) == before
 
 
-OF_0_4_0 = pytest.mark.xfail(
-    strict=True, raises=InvalidArgument, reason="its repeat looks like a second command"
-)
-
-
-@pytest.mark.parametrize("sends_changes", [True, pytest.param(False, marks=OF_0_4_0)])
 def test_an_index_command_whose_reply_is_lost_acts_once(
-    branch: Branch, monkeypatch: pytest.MonkeyPatch, sends_changes: bool
+    branch: Branch, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """The clients of 0.4.0 do not send the change themselves."""
     receive, losses = Conversation._receive, itertools.cycle([True, False])
 
     def lose_every_other(*arguments: Any) -> Any:
@@ -151,11 +143,7 @@ def test_an_index_command_whose_reply_is_lost_acts_once(
             raise NodeLost("the connection broke")
         return reply
 
-    def query(**fields: Any) -> Query:
-        return Query(**fields) if sends_changes else Query(text=fields["text"])
-
     monkeypatch.setattr(Conversation, "_receive", lose_every_other)
-    monkeypatch.setattr("branchgraph._query.Query", query)
     try:
         branch.query("CREATE INDEX once FOR (r:Once) ON (r.code)")
         assert "once" in [row[0] for row in branch.query("SHOW INDEXES")]

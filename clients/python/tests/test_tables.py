@@ -3,6 +3,7 @@
 import math
 import uuid
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import duckdb
@@ -10,6 +11,7 @@ import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pytest
+from cluster import Cluster
 
 from branchgraph import Branch, Database, InvalidArgument, NotFound, _spool
 from branchgraph._conversation import Conversation
@@ -290,4 +292,25 @@ def test_own_values_after_a_change_of_type(
             tx.put("c", type)
         tx.set("c", {"t": 1})
     own = [row[1:] for row in db.scan([fork], props=list("pqrst"), inherited=False)]
-    assert own == [("c", None, 3, 1, None, 1) if made_again else ("c", None, None, None, None, 1)]
+    assert own == [("c", 1, 3, 1, 2, 1) if made_again else ("c", None, None, None, None, 1)]
+
+
+def test_own_values_after_a_restore(
+    cluster: Cluster, db: Database, branch: Branch, tmp_path: Path
+) -> None:
+    def own(database: Database) -> list[tuple[Any, ...]]:
+        return [row[1:] for row in database.scan([fork.name], props=["p", "q"], inherited=False)]
+
+    branch.run(lambda tx: tx.set("a", {"p": 1, "q": 1}))
+    fork = branch.fork(branch.name + "-fork")
+    fork.run(lambda tx: tx.set("a", {"p": 1, "q": 2}))
+    # With one stamp to copy, only a sample of the entities would be compared with the parent's.
+    fork.tag("first")
+    fork.run(lambda tx: tx.set("b", {"later": 1}))
+    assert own(db) == [("a", 1, 2)]
+    backup = str(tmp_path / "backup")
+    cluster.ask("backup", "--out", backup, "--branch", "main", "--branch", branch.name + "*")
+    with Cluster(tmp_path / "restored", size=1) as other, other.connect() as restored:
+        other.ask("restore", backup)
+        assert restored.branch(fork.name).digest().digest == fork.digest().digest
+        assert own(restored) == [("a", 1, 2)]

@@ -11,6 +11,7 @@ import pytest
 from reading import props
 
 from branchgraph import Branch, Database, InvalidArgument
+from branchgraph._exit import Thread
 
 
 def add_one(branch: Branch) -> tuple[int, int]:
@@ -51,9 +52,28 @@ def test_a_worker_defers_its_termination_whichever_thread_committed_first(
     worker.start()
     assert begun.wait(120)
     worker.terminate()
-    worker.join()
+    worker.join(120)
+    worker.kill()
     assert worker.exitcode == 128 + signal.SIGTERM
     assert props(branch) == {"flow": 201 if in_main_too else 101}
+
+
+def test_a_thread_of_the_client_starts_with_sigterm_blocked_and_runs_without() -> None:
+    blocked = []
+
+    def note_mask() -> None:
+        blocked.append(signal.SIGTERM in signal.pthread_sigmask(signal.SIG_BLOCK, []))
+
+    class Noting(Thread):
+        def run(self) -> None:
+            note_mask()
+            super().run()
+
+    thread = Noting(target=note_mask)
+    thread.start()
+    thread.join()
+    note_mask()
+    assert blocked == [True, False, False]
 
 
 def test_a_copy_has_the_senders_commits(branch: Branch) -> None:

@@ -47,6 +47,7 @@
 | [frame-of-absent-prop](frame-of-absent-prop.md) | A frame refused a prop that only other rows had |
 | [frame-with-added-rows](frame-with-added-rows.md) | Adding rows of doubles to a frame turned its integers into doubles |
 | [frame-with-one-double](frame-with-one-double.md) | One double in a column of integers turned them all into doubles |
+| [gate-holds-a-sound-shard](gate-holds-a-sound-shard.md) | The shard gate held back calls for a sound shard |
 | [handler-waits-for-a-first-call](handler-waits-for-a-first-call.md) | A signal handler that waited for another thread's first call hung |
 | [idle-client-learns-no-nodes](idle-client-learns-no-nodes.md) | An idle client learned no new nodes once its node had restarted |
 | [inherited-data-beyond-a-cut](inherited-data-beyond-a-cut.md) | A weak read waited for inherited data beyond a cut |
@@ -90,3 +91,4 @@
 | [worker-loses-commits-after-thread](worker-loses-commits-after-thread.md) | A pool's worker lost commits if another thread had used the pipeline first |
 | [worker-misses-senders-commit](worker-misses-senders-commit.md) | A worker that was given the `Database` missed the sender's commits |
 | [write-frame-hides-unknown-pieces](write-frame-hides-unknown-pieces.md) | `write_frame` hid commits that landed later |
+| [worker-loses-its-sigterm](worker-loses-its-sigterm.md) | A Python worker could lose its SIGTERM |

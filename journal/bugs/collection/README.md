@@ -16,4 +16,6 @@
 | [touched-garbage-stays](touched-garbage-stays.md) | Inherited garbage stays in a fork whose edits left it unchanged |
 | [vast-cycle-stays](vast-cycle-stays.md) | A garbage cycle whose ids do not fit in memory stays |
 | [weak-commit-conflicts-after-a-cut](weak-commit-conflicts-after-a-cut.md) | A weak commit conflicted after a cut of two minutes |
+| [shortcuts-fail-after-a-load](shortcuts-fail-after-a-load.md) | After a load by files, the trace took a message for each hop of a river |
+| [wide-commit-asks-nodes-in-turn](wide-commit-asks-nodes-in-turn.md) | One late leader made a wide commit ask every other node in turn |
 | [wide-commit-never-meets-all-leaders](wide-commit-never-meets-all-leaders.md) | A sweep's commits on thousands of shards hardly ever passed |

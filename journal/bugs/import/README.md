@@ -67,6 +67,7 @@
 | [one-line-json-merges-rows](one-line-json-merges-rows.md) | Two rows for one id were mixed if they stood on one line |
 | [one-quoted-cell-makes-gaps](one-quoted-cell-makes-gaps.md) | One quoted cell makes a correction drop the words `None` and `NA` |
 | [one-typed-row-hides-the-untyped](one-typed-row-hides-the-untyped.md) | One row of a typed entity made the codes of untyped ones numbers |
+| [outage-at-the-start](outage-at-the-start.md) | An import gave up if the cluster had no majority at its start |
 | [own-folder-taken-for-a-log](own-folder-taken-for-a-log.md) | A user's `metadata` or `snapshot` folder got `data` refused as a table format |
 | [parquet-empty-row-group](parquet-empty-row-group.md) | Parquet with a list column was refused if a row group was empty |
 | [partial-river-file-removes-channels](partial-river-file-removes-channels.md) | `--update` and `--add` removed the other channels of a reach |

@@ -17,11 +17,11 @@
 | 1.1.0 with its internal property for the batch size at 256 | 157 MiB live, and 2 µs more for each narrow row in one run. But that release refuses both files of fastparquet's that were tried, over 8 bytes left after a page's values. The project's tests passed, since all their fixtures are pyarrow's |
 
 **The second fix.** For a while a group was refused if its first batch took over half of the heap, and one a little below that still ran out of memory: 343 MiB failed in 720 MiB. Hardwood's batches have at least 16,384 rows.
-Now a group whose batch would take over a twelfth of the heap is read by Apache's library, and handed to Hardwood as files of 4 MB in memory, so its values are converted by the same code. A dictionary hides a column's size, so the first 64 values of each column of bytes are measured.
+Now a group whose batch would take over a twelfth of the heap is read by Apache's library, and handed to Hardwood as files of 4 MB in memory, so its values are converted by the same code. A dictionary hides a column's size, so each column of bytes is measured first. Release 0.6.0 measured only its first 64 values, and ran out of memory if the large ones came later. Now all are read, 256 at a time, and the stretch of 16,384 rows with the longest counts.
 Apache's own reader of files holds a whole group, and fails on empty groups and on the type `GEOMETRY`. So `SmallerGroups` feeds it single pages.
 
-**What is left.** One page must fit. A dictionary whose large values all come after a group's first 64 rows still hides them.
+**What is left.** One page must fit.
 
-**Cost.** The library reads ahead within a row group only. A group that is cut up is decoded twice.
+**Cost.** The library reads ahead within a row group only. Columns of bytes are decoded once more, and so is a group that is cut up.
 
-**Test.** `ParquetTest.aFileOrAnIgnoredColumnMayBeLargerThanTheHeap`, `soMayARowGroup`, `soMayOneWhoseDictionaryHidesItsSize` and `aGroupThatIsCutUpKeepsItsValues`.
+**Test.** `ParquetTest.aFileOrAnIgnoredColumnMayBeLargerThanTheHeap`, `soMayARowGroup`, `soMayOneWhoseDictionaryHidesItsSize`, `alsoIfItsFirstValuesAreSmall` and `aGroupThatIsCutUpKeepsItsValues`.

@@ -30,6 +30,7 @@
 | [late-copy-of-an-empty-merge](late-copy-of-an-empty-merge.md) | A late copy of an empty merge brought later work |
 | [limited-merge-forks-the-river](limited-merge-forks-the-river.md) | A limited merge took half of a reroute |
 | [limited-merge-removes-unselected-link](limited-merge-removes-unselected-link.md) | A limited merge removed a link that was not selected |
+| [lost-shard-holds-up-healthy-merges](lost-shard-holds-up-healthy-merges.md) | Merges of healthy branches waited for an unrelated shard without a majority |
 | [marks-from-before-the-upgrade](marks-from-before-the-upgrade.md) | Merges trusted marks that release 0.4.0 did not write |
 | [merge-keeps-a-link-too-many](merge-keeps-a-link-too-many.md) | Merges kept a link too many |
 | [merge-loads-all-neighbours](merge-loads-all-neighbours.md) | A merge of one entity ran nodes out of memory |

@@ -7,7 +7,7 @@ Picking a link to the new dam brought back the old one, and a preference gave a 
 
 **Cause.** A merge read a creation as a change of the remains, and marked its result as the old entity, revived. Only a few patterns of the three snapshots were told apart from that, each by a rule of its own.
 
-**Fix.** One rule, `Forebears`: if every snapshot descends from the sweep, one has a new entity under the id, and none has had the old one back, its remains count for nothing.
+**Fix.** One rule, `RemainsOfReusedIds`: if every snapshot descends from the sweep, one has a new entity under the id, and none has had the old one back, its remains count for nothing.
 A link that the base has under the new entity, while the source has only the old one's remains there, was removed by the source.
 
 | State | Histories that differ |

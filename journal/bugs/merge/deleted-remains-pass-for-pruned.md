@@ -6,7 +6,7 @@
 
 **Cause.** A side that holds a sweep and has no record of its entity [is taken to have pruned the remains](../../design/named-sweeps.md). But a copy leaves out a tombstone that hides nothing, and pruning removes it.
 
-**Fix.** Such a deletion leaves a mark, `Rebirth.deletion`. It has the form of a prop's remains, so syncs, backups and pruning already treat it as they would have treated the remains. `Party` reads it as a tombstone.
+**Fix.** Such a deletion leaves a mark, `Rebirth.deletion`. It has the form of a prop's remains, so syncs, backups and pruning already treat it as they would have treated the remains. `SweptSnapshot` reads it as a tombstone.
 A merge also writes it where the source has collected what the target has deleted, since the target then holds the sweep without its remains.
 A user who deletes an entity that a merge has revived leaves it too, as seed 22037 of `withAPartner` showed to be needed.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** `main` has collected an entity that an older fork still has. The fork deletes it, and that reaches another branch by a pick, a merge or a rebase. One of them then makes the id again. A revert of the deletion lacked a `prop` conflict with the new entity, and a merge or pick lacked an `entity` conflict.
 
-**Cause.** `Forebears` ignores the remains of an entity whose id names a new one, since whoever made that never saw the old one. `Bygones` does so where both sides have used the id again, and `Namesakes` for a rebase or pick. None of that holds once the old entity's deletion has arrived: undoing or repeating that is about the old entity.
+**Cause.** `RemainsOfReusedIds` ignores the remains of an entity whose id names a new one, since whoever made that never saw the old one. `PrunableRemains` does so where both sides have used the id again, and `RemainsUnseenByReplay` for a rebase or pick. None of that holds once the old entity's deletion has arrived: undoing or repeating that is about the old entity.
 
 **Fix.** The mark of a deletion says whether the deleted entity was the collected one, or had come back, or was only another of its id. These rules stand down where each new entity was made over a mark of the first kind, and the merge goes as it would without collection.
 

@@ -16,10 +16,10 @@ That suits a merge, which keeps its source. A rebase deletes its source, and a r
 
 | Part | Rule |
 | --- | --- |
-| `Namesakes` | A rebase, pick or revert does without the remains under an entity that a user made. Its creation is then a creation, and undoing it a deletion, with their usual conflicts. |
+| `RemainsUnseenByReplay` | A rebase, pick or revert does without the remains under an entity that a user made. Its creation is then a creation, and undoing it a deletion, with their usual conflicts. |
 | `Arrivals` | An entity that came into sight in the source does so in the result. A plain merge asks that it was made after the base's sweep, or a fork's inherited garbage would return every night. A revert undoes no sweep. |
 | `Departures` | An entity that went out of sight in the source does so in the result of a rebase, pick or revert, unless something changed or links it. |
-| `Reburial` | What goes out of sight gets the source's remains back. |
+| `ReplayedCollection` | What goes out of sight gets the source's remains back. |
 | `Uncollected`, `BranchReset` | A live entity that loses a link by a revert or reset gets a plain tombstone, as after `unlink`. |
 
 **Ways not taken.** Leaving the revert's tombstone on the entity is shorter, but it travels as a deletion to a branch that has adopted the old entity. Likewise a rebase that merely dropped the old props from a `put` would remove them from that branch in the next merge, so it copies the put's mark too.

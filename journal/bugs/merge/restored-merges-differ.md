@@ -22,7 +22,7 @@ The test allows these. It once allowed the heir a conflict fewer too, where the 
 
 **Where the study merged a scenario** it stayed, as seed 840028 showed, one of another 1,000. The base is then read from the original's own layers, which lack the remains, so both sides seemed to have made the id.
 A merge gives the remains that it hands on its own stamp, so they no longer show that their sweep lay in the common past. But they must come from there if the other side holds every snapshot that this side has merged.
-`Bygones` now leaves them out in that case, if no base has the id and the other side has it live. That costs a look-up of each such header on both sides, and for a disputed id a read of one side's markers.
+`PrunableRemains` now leaves them out in that case, if no base has the id and the other side has it live. That costs a look-up of each such header on both sides, and for a disputed id a read of one side's markers.
 A limited merge leaves no marker, so garbage that one brought from a third branch passes for common too, and conflicts with no new entity.
 
 **A study that has also merged a branch that the other side lacks** was left by that rule. The remains may then be that branch's own entity, which is a true conflict. It is a conflict too many otherwise, and loses nothing.
@@ -44,7 +44,7 @@ Recording which merge handed remains on would not do, since they can pass throug
 **An id that both used again, and one deleted.** Seed 3300098, one of 150 fresh ones, had a conflict in the original alone. An entity was collected before the sides parted, both made the id again, and the target then deleted its entity.
 While the base had the remains and the target its tombstone, the tombstone passed for the removal of the old entity, which the source had changed. Once either was pruned, the source's entity was simply new.
 
-A tombstone does not say which entity it removed, but the other side's header says whether that matters. If a user *created* that entity, no deletion on this side can have been of it, and `Bygones` leaves the remains out. A `put` is an update of
+A tombstone does not say which entity it removed, but the other side's header says whether that matters. If a user *created* that entity, no deletion on this side can have been of it, and `PrunableRemains` leaves the remains out. A `put` is an update of
 the old entity, and a revived entity is the old one, so those still conflict, as they would without collection. It costs one more look-up for each such id.
 
 **That left** the case in which each side has merged a branch that the other lacks. Release 0.3.0 left no mark on what it revived, so both may then have had the old entity back, and to ignore the remains would drop its deletion silently.

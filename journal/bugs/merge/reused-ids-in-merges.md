@@ -7,7 +7,7 @@
 | A fork's link was not merged if the collected entity had had the same. Nor did it conflict with a deletion of its far end | The remains of a link counted as live, whatever had become of its source. So the base had it already | They count only while the source is collected too. Under a new entity they are a *former link*: absent from each side, and no removal |
 | A merge gave a new entity the old one's links, and revived what those led to | The same | The same. A former link is handed on as remains, or it would seem removed after a third branch |
 | After a `put`, a prop or content that was set to its old value was not merged | Without collection that is no change, but the target does not show it | `Repeats` compares what readers see, and writes what the target has only as remains |
-| Both sides made the id again, and a conflict was missed until the remains were pruned | The old entity was taken for the base of two new ones | `Bygones` leaves it out if the sweep came before the sides parted, and users made both. A merge marks what it revives, to tell that from a `create` |
+| Both sides made the id again, and a conflict was missed until the remains were pruned | The old entity was taken for the base of two new ones | `PrunableRemains` leaves it out if the sweep came before the sides parted, and users made both. A merge marks what it revives, to tell that from a `create` |
 | A conflict on an entity that nobody had | One copy had pruned remains that another still had | Remains from before the sides parted count only if every snapshot has that record |
 | Deleting an entity that was `put` on remains was a conflict | A shortcut built the base's state from the changed records alone | It is not taken for such an entity |
 | A `put` with over 450 kB of props made the merge wipe the target's other props | Measuring the props tidied the mark away, as a removed prop that hides nothing | Such an entity is not tidied |

@@ -6,7 +6,7 @@
 
 **Cause.** A deletion leaves the remains of incoming links, and [`SeveredLinks`](collected-link-hides-conflict.md) was asked only about links that the source had changed.
 
-**Fix.** `Severances` also asks about each link that comes back with its entity, and each that the source has collected while the target has it. Such a link is a `link` conflict, which the preference settles.
+**Fix.** `CollectedLinkConflicts` also asks about each link that comes back with its entity, and each that the source has collected while the target has it. Such a link is a `link` conflict, which the preference settles.
 
 **What failed.** I first inferred the deletion as `SeveredLinks` does, from a new header with no older record beside it. A twin history met a false conflict on a far end that was only retyped.
 Sparing far ends of another type was not enough, as a second history showed. The conflict now takes proof: a tombstone among the header's versions, later than the sweep.

@@ -64,3 +64,4 @@
 | [image-stays-broken-after-a-partition](image-stays-broken-after-a-partition.md) | An image stayed broken for a minute after a partition, and seven keepers scanned `main` |
 | [passing-forks-drive-out-the-image](passing-forks-drive-out-the-image.md) | Passing forks drove the image off every node |
 | [failed-move-drops-a-part](failed-move-drops-a-part.md) | A move that failed took a part of an image with it |
+| [overloaded-follower-passes-a-trial-by-luck](overloaded-follower-passes-a-trial-by-luck.md) | An overloaded follower passed a trial by luck, and was handed a shard |

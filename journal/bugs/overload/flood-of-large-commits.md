@@ -8,7 +8,7 @@
 
 A flood in the simulation showed a second cause. A large commit looks its entities up ahead, over several turns, but any prop that another commit wrote meanwhile made the answer stale. After three rounds it looked all of them up again in one step, of over 32,768 records.
 
-**Fix of the second.** A prop cannot change whether its entity exists. So `Presences` adds what is written to the size that it knows, and looks again only if that sum passes the limit. The gain on real nodes was not measured.
+**Fix of the second.** A prop cannot change whether its entity exists. So `ExistencePrecheck` adds what is written to the size that it knows, and looks again only if that sum passes the limit. The gain on real nodes was not measured.
 
 **Tried.** A test of the other user's rate passes in the simulation, where applying takes no time.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The function that finds a fork's changes returned null for a flag. Small pages are worked out on the lane, where that is fine. Large ones go to a worker, whose promise cannot hold null.
 
-**Fix.** It returns an `Optional`. `Work.compute` now rejects null for small work too, so that any test would show this mistake. I found no other work for a worker or a fiber that can return null.
+**Fix.** It returns an `Optional`. `RequestBudget.compute` now rejects null for small work too, so that any test would show this mistake. I found no other work for a worker or a fiber that can return null.
 
 **Cost.** None.
 

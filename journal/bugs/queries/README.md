@@ -26,6 +26,7 @@
 | [long-numeral-is-null](long-numeral-is-null.md) | toFloat of a long numeral was null |
 | [nested-lists-halt-nodes](nested-lists-halt-nodes.md) | Lists nested over many clauses halted nodes |
 | [own-values-after-a-change-of-type](own-values-after-a-change-of-type.md) | A scan of a fork's own values misjudged an entity whose type it has changed |
+| [own-values-in-a-copy](own-values-in-a-copy.md) | A restored branch or a mirror did not count as its own a value that equals the inherited one |
 | [percentile-of-a-flood-wave](percentile-of-a-flood-wave.md) | A percentile of values that rise and then fall took quadratic time |
 | [rand-in-a-subquery](rand-in-a-subquery.md) | rand() in a subquery was drawn once for all rows |
 | [regex-alternatives](regex-alternatives.md) | Alternatives that differ in case matched the wrong rows |

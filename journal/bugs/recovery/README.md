@@ -36,5 +36,5 @@
 | [campaign-repeats-a-refused-change](campaign-repeats-a-refused-change.md) | The campaign's users repeated a change that a quarantine had refused |
 | [copy-set-aside-as-a-peer-returns](copy-set-aside-as-a-peer-returns.md) | A copy of the store was set aside just as the silent peer returned |
 | [split-listed-before-a-follower-has-it](split-listed-before-a-follower-has-it.md) | A split was listed before a follower had applied it |
-| [stale-reads-while-shards-are-compared](stale-reads-while-shards-are-compared.md) | Weak reads were 28 s old after a power cut, with no partition. *Open* |
+| [stale-reads-while-shards-are-compared](stale-reads-while-shards-are-compared.md) | Weak reads were 28 s old after a power cut, with no partition |
 | [restart-forgets-counted-commits](restart-forgets-counted-commits.md) | A restart lowers a branch's count of commits. *Open* |

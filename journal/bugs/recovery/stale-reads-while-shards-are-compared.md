@@ -1,6 +1,6 @@
 # Weak reads were 28 s old after a power cut, with no partition
 
-**Open.** It was seen once on real processes. The simulation shows the same when the comparison is held up; what held it up that time is not known.
+It was seen once on real processes. The simulation shows the same when the comparison is held up; what held it up that time is not known.
 
 **How it showed.** `torture promises --nodes 4 --scale 0.1`, seed 1707124017, on a machine with a load of 190 on 32 cores. Four of 16,825 weak reads of `main` broke P4, within one second and through three gateways.
 They had a snapshot from just before a power cut of all nodes, which lacked their clients' last commits, and they reported the greatest age. All other promises held.
@@ -11,11 +11,12 @@ In those seconds a move began, four shards changed their leaders, and one node m
 
 **Tried.** Four more power cuts beside moves, under the same load of the machine, broke nothing. Nor did five on the build from before heartbeats carried stamps, which came back no sooner.
 
-**It is an old bug, and no stated limit.** P4 excuses a shard that has not resumed or is cut off, and says that overload never ends in an old snapshot. But `Fallbacks` takes `held_long` for a cut, also if all shards have resumed and are within reach.
+**It is an old bug, and no stated limit.** P4 excuses a shard that has not resumed or is cut off, and says that overload never ends in an old snapshot. But `Fallbacks` took `held_long` for a cut, also if all shards have resumed and are within reach.
 `SlowComparisonTest` delays only the comparison's calls, by 4 s. Weak reads then lack the last commit and report the greatest age, on 40 seeds of 40. So they do on dd365ff4, before heartbeats carried promises. Whether those make a slow comparison likelier was not measured beyond the runs above.
 
-**A fix** would let `held_long` count only while one of the branch's shards has not resumed or is out of reach, and refuse the read otherwise. Not built.
+**Fix.** `held_long` counts as a cut only while the comparison cannot be made: the reader's node does not reach the catalog, or one of the branch's shards has not resumed or has its majority out of reach. Otherwise the read waits, and is refused at its timeout. No message has changed.
+The price is a refusal, where there was an old snapshot, in the seconds between a heal and the verdict, and if only the links between the catalog's leader and a shard are cut.
 
-**Tests.** `SlowComparisonTest.weakReadsAreFreshOrRefused` is expected to fail. `oneThatLacksACommitSaysThatItIsOld` demands the true report of age, and fresh reads once the shards are compared. It passed 40 seeds.
+**Tests.** `SlowComparisonTest.weakReadsAreFreshOrRefused` failed on every seed, and now passes 16. `aCutMeanwhileLeavesBothSidesAnOldSnapshot` keeps the reads on both sides of a cut. `oneThatLacksACommitSaysThatItIsOld` demands the true report of age, and fresh reads once the shards are compared. It passed 40 seeds.
 
 **What would name the delay.** A line in the log for a comparison that leaves shards out, with their reasons.

@@ -18,3 +18,4 @@
 | [unknown-upkeep-skipped](unknown-upkeep-skipped.md) | A replica skipped an admin command that it did not know |
 | [some-shards-elect-late-after-a-freeze](some-shards-elect-late-after-a-freeze.md) | Some shards elect a leader late after a machine freezes (open) |
 | [read-keeps-a-shard-from-resting](read-keeps-a-shard-from-resting.md) | One read could keep a shard from going back to rest |
+| [failure-kinds-shift-in-an-upgrade](failure-kinds-shift-in-an-upgrade.md) | Failures changed their kind between a node of 0.4.1 and a later one |

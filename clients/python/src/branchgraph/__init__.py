@@ -43,7 +43,7 @@ from branchgraph._rules import Rule, Violation
 from branchgraph._transaction import Transaction
 from branchgraph._values import Entity, Link, Value
 
-__version__ = "0.6.0"
+__version__ = "0.7.0"
 
 __all__ = [
     "Activity",

@@ -9,11 +9,38 @@ import multiprocessing
 import os
 import signal
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 
 
-class _Unjoined(threading.Thread):
+class Thread(threading.Thread):
+    """Takes no SIGTERM until Python knows it, since `faulthandler` would drop the signal there."""
+
+    _inherited_mask: Iterable[int] | None = None
+
+    def start(self) -> None:
+        try:
+            if os.name == "posix":
+                # Noted before it changes, since Ctrl-C can cost a call its result.
+                self._inherited_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [])
+                signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+            super().start()
+            self._restore_mask()
+        except BaseException:
+            # Not `finally`: the interrupt may have hit the restoring itself.
+            self._restore_mask()
+            raise
+
+    def run(self) -> None:
+        self._restore_mask()
+        super().run()
+
+    def _restore_mask(self) -> None:
+        if self._inherited_mask is not None:
+            signal.pthread_sigmask(signal.SIG_SETMASK, self._inherited_mask)
+
+
+class _Unjoined(Thread):
     """The process waits for it, but a program that joins all threads except daemons must not."""
 
     _passes_for_daemon = False
@@ -90,7 +117,7 @@ def call_before_termination(last_work: Callable[[], None]) -> None:
         elif not in_main and _has_handler(signal.SIG_DFL):
             faulthandler.unregister(signal.SIGTERM)
 
-    threading.Thread(target=await_signal, name="branchgraph-sigterm", daemon=True).start()
+    Thread(target=await_signal, name="branchgraph-sigterm", daemon=True).start()
     if in_main:
         signal.signal(signal.SIGTERM, handler)
         # The handler alone would wait for the main thread, which may be blocked for good.

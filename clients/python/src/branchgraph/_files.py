@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any
 from branchgraph import _chunks
 from branchgraph._chunks import Chunk, Upload
 from branchgraph._errors import Error, Expired, InvalidArgument, NotFound
+from branchgraph._exit import Thread
 from branchgraph.v1.files_pb2 import EditChunks, PrepareChunks, Slot
 from branchgraph.v1.transactions_pb2 import Get, Request
 
@@ -35,7 +36,7 @@ class _Hold:
         self._branch, self._upload = branch, upload
         self._ended = threading.Event()
         self._transaction = branch._retrying(branch._begin("weak", None), self._read)
-        threading.Thread(target=self._watch, name="branchgraph-hold", daemon=True).start()
+        Thread(target=self._watch, name="branchgraph-hold", daemon=True).start()
 
     def _read(self, tx: "Transaction") -> "Transaction":
         tx._ask(Request(get=Get()))

@@ -18,6 +18,7 @@ from google.protobuf.message import Message
 
 from branchgraph._config import TIMEOUT_MAX, Config
 from branchgraph._errors import Error, InvalidArgument, NodeLost, OutcomeUnknown, Unavailable
+from branchgraph._exit import Thread
 from branchgraph._pace import RetryBudget
 from branchgraph._pipeline import Pipeline
 from branchgraph._session import SILENT_AFTER, SLOW, M, Session
@@ -242,9 +243,7 @@ class Nodes:
         """Only an open session tells of new nodes, so an idle client must not be left without."""
         if not self.config.pinned and not self.closed and self._reconnecting.acquire(False):
             with suppress(RuntimeError):  # The process is ending.
-                threading.Thread(
-                    target=self._reconnect, name="branchgraph-reconnect", daemon=True
-                ).start()
+                Thread(target=self._reconnect, name="branchgraph-reconnect", daemon=True).start()
 
     def _reconnect(self) -> None:
         with suppress(InvalidArgument):  # The database was closed.

@@ -13,7 +13,7 @@ from queue import SimpleQueue
 from time import monotonic
 from typing import Protocol
 
-from branchgraph._exit import call_before_exit, call_before_termination
+from branchgraph._exit import Thread, call_before_exit, call_before_termination
 from branchgraph._pace import caller
 
 _UNDER_WAY_MAX = 1024
@@ -299,6 +299,6 @@ def _settle(commit: AsyncCommit, outcome: _Outcome) -> None:
 
 
 def _start_daemon(work: Callable[[], None]) -> threading.Thread:
-    thread = threading.Thread(target=work, name="branchgraph-commits", daemon=True)
+    thread = Thread(target=work, name="branchgraph-commits", daemon=True)
     thread.start()
     return thread

@@ -10,6 +10,7 @@ from typing import Protocol
 from google.protobuf.message import DecodeError
 
 from branchgraph._errors import Error, NodeLost
+from branchgraph._exit import Thread
 from branchgraph._socket import FrameSocket, is_from_socket
 from branchgraph._values import field_encoder
 from branchgraph.v1.transactions_pb2 import Replies, Requests
@@ -62,14 +63,14 @@ class Stream:
         self._listener: dict[None, int] = {}
         self._listener_due = 0.0
         self._reader_calls: SimpleQueue[None] = SimpleQueue()
-        self._sender = threading.Thread(target=self._send_all, name="branchgraph-send", daemon=True)
+        self._sender = Thread(target=self._send_all, name="branchgraph-send", daemon=True)
         self._reader: threading.Thread | None = None
 
     def open(self, ca: str, opening: bytes) -> None:
         self._sender.start()
         if self.end is not None:
             return
-        self._reader = threading.Thread(
+        self._reader = Thread(
             target=self._read_all, args=(ca, opening), name="branchgraph-read", daemon=True
         )
         self._reader.start()

@@ -8,20 +8,24 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Carried(_message.Message):
-    __slots__ = ["applied", "calls_max", "leader", "obstacle", "reached", "sent"]
+    __slots__ = ["applied", "calls_max", "cutting_millis", "delivering_millis", "leader", "obstacle", "reached", "sent"]
     APPLIED_FIELD_NUMBER: _ClassVar[int]
     CALLS_MAX_FIELD_NUMBER: _ClassVar[int]
+    CUTTING_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    DELIVERING_MILLIS_FIELD_NUMBER: _ClassVar[int]
     LEADER_FIELD_NUMBER: _ClassVar[int]
     OBSTACLE_FIELD_NUMBER: _ClassVar[int]
     REACHED_FIELD_NUMBER: _ClassVar[int]
     SENT_FIELD_NUMBER: _ClassVar[int]
     applied: _sync_pb2.ApplyResult
     calls_max: int
+    cutting_millis: int
+    delivering_millis: int
     leader: str
     obstacle: str
     reached: bool
     sent: _containers.RepeatedCompositeFieldContainer[CarriedChunk]
-    def __init__(self, obstacle: _Optional[str] = ..., sent: _Optional[_Iterable[_Union[CarriedChunk, _Mapping]]] = ..., applied: _Optional[_Union[_sync_pb2.ApplyResult, _Mapping]] = ..., calls_max: _Optional[int] = ..., reached: bool = ..., leader: _Optional[str] = ...) -> None: ...
+    def __init__(self, obstacle: _Optional[str] = ..., sent: _Optional[_Iterable[_Union[CarriedChunk, _Mapping]]] = ..., applied: _Optional[_Union[_sync_pb2.ApplyResult, _Mapping]] = ..., calls_max: _Optional[int] = ..., reached: bool = ..., leader: _Optional[str] = ..., cutting_millis: _Optional[int] = ..., delivering_millis: _Optional[int] = ...) -> None: ...
 
 class CarriedChunk(_message.Message):
     __slots__ = ["bytes", "key", "records", "rest"]

@@ -30,12 +30,16 @@ class ApplyRequest(_message.Message):
     def __init__(self, origin: _Optional[_Union[Origin, _Mapping]] = ..., chunks: _Optional[_Iterable[bytes]] = ..., labels: _Optional[_Iterable[str]] = ..., names: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class ApplyResult(_message.Message):
-    __slots__ = ["chunks", "leader"]
+    __slots__ = ["chunks", "leader", "millis", "writing_millis"]
     CHUNKS_FIELD_NUMBER: _ClassVar[int]
     LEADER_FIELD_NUMBER: _ClassVar[int]
+    MILLIS_FIELD_NUMBER: _ClassVar[int]
+    WRITING_MILLIS_FIELD_NUMBER: _ClassVar[int]
     chunks: _containers.RepeatedCompositeFieldContainer[AppliedChunk]
     leader: str
-    def __init__(self, chunks: _Optional[_Iterable[_Union[AppliedChunk, _Mapping]]] = ..., leader: _Optional[str] = ...) -> None: ...
+    millis: int
+    writing_millis: int
+    def __init__(self, chunks: _Optional[_Iterable[_Union[AppliedChunk, _Mapping]]] = ..., leader: _Optional[str] = ..., millis: _Optional[int] = ..., writing_millis: _Optional[int] = ...) -> None: ...
 
 class ClusterHistory(_message.Message):
     __slots__ = ["cluster", "lost_plans", "lost_stamps", "origin", "timelines"]
@@ -637,16 +641,20 @@ class SourceBranch(_message.Message):
     def __init__(self, cluster: _Optional[int] = ..., id: _Optional[int] = ..., forked_at: _Optional[int] = ...) -> None: ...
 
 class SpreadRequest(_message.Message):
-    __slots__ = ["origin", "placed", "restore_bytes", "runs"]
+    __slots__ = ["origin", "placed", "postponing", "preferred_node", "restore_bytes", "runs"]
     ORIGIN_FIELD_NUMBER: _ClassVar[int]
     PLACED_FIELD_NUMBER: _ClassVar[int]
+    POSTPONING_FIELD_NUMBER: _ClassVar[int]
+    PREFERRED_NODE_FIELD_NUMBER: _ClassVar[int]
     RESTORE_BYTES_FIELD_NUMBER: _ClassVar[int]
     RUNS_FIELD_NUMBER: _ClassVar[int]
     origin: Origin
     placed: _containers.RepeatedCompositeFieldContainer[Run]
+    postponing: bool
+    preferred_node: str
     restore_bytes: int
     runs: _containers.RepeatedCompositeFieldContainer[RunSize]
-    def __init__(self, origin: _Optional[_Union[Origin, _Mapping]] = ..., runs: _Optional[_Iterable[_Union[RunSize, _Mapping]]] = ..., restore_bytes: _Optional[int] = ..., placed: _Optional[_Iterable[_Union[Run, _Mapping]]] = ...) -> None: ...
+    def __init__(self, origin: _Optional[_Union[Origin, _Mapping]] = ..., runs: _Optional[_Iterable[_Union[RunSize, _Mapping]]] = ..., restore_bytes: _Optional[int] = ..., placed: _Optional[_Iterable[_Union[Run, _Mapping]]] = ..., postponing: bool = ..., preferred_node: _Optional[str] = ...) -> None: ...
 
 class SpreadResult(_message.Message):
     __slots__ = ["places"]

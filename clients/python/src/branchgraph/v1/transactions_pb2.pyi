@@ -10,7 +10,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Begin(_message.Message):
-    __slots__ = ["after", "after_cut", "at", "branch", "fresh_only", "generation", "has_other_nodes", "message", "own_last", "resumes", "retries", "skips_queues", "stamp_on_demand", "steady", "stretches", "strong"]
+    __slots__ = ["after", "after_cut", "at", "branch", "fresh_only", "generation", "has_other_nodes", "held_back", "message", "own_last", "resumes", "retries", "skips_queues", "stamp_on_demand", "steady", "stretches", "strong"]
     AFTER_CUT_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     AT_FIELD_NUMBER: _ClassVar[int]
@@ -18,6 +18,7 @@ class Begin(_message.Message):
     FRESH_ONLY_FIELD_NUMBER: _ClassVar[int]
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     HAS_OTHER_NODES_FIELD_NUMBER: _ClassVar[int]
+    HELD_BACK_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     OWN_LAST_FIELD_NUMBER: _ClassVar[int]
     RESUMES_FIELD_NUMBER: _ClassVar[int]
@@ -34,6 +35,7 @@ class Begin(_message.Message):
     fresh_only: bool
     generation: int
     has_other_nodes: bool
+    held_back: int
     message: str
     own_last: int
     resumes: bytes
@@ -43,7 +45,7 @@ class Begin(_message.Message):
     steady: bool
     stretches: bool
     strong: bool
-    def __init__(self, branch: _Optional[int] = ..., generation: _Optional[int] = ..., strong: bool = ..., at: _Optional[int] = ..., after: _Optional[int] = ..., own_last: _Optional[int] = ..., retries: _Optional[int] = ..., stretches: bool = ..., steady: bool = ..., fresh_only: bool = ..., message: _Optional[str] = ..., after_cut: bool = ..., skips_queues: bool = ..., stamp_on_demand: bool = ..., has_other_nodes: bool = ..., resumes: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, branch: _Optional[int] = ..., generation: _Optional[int] = ..., strong: bool = ..., at: _Optional[int] = ..., after: _Optional[int] = ..., own_last: _Optional[int] = ..., retries: _Optional[int] = ..., stretches: bool = ..., steady: bool = ..., fresh_only: bool = ..., message: _Optional[str] = ..., after_cut: bool = ..., skips_queues: bool = ..., stamp_on_demand: bool = ..., has_other_nodes: bool = ..., resumes: _Optional[bytes] = ..., held_back: _Optional[int] = ...) -> None: ...
 
 class Commit(_message.Message):
     __slots__ = ["id", "id_is_new", "own_last", "shows_snapshot"]

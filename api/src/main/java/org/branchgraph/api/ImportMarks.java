@@ -36,9 +36,4 @@ public final class ImportMarks {
             .build()
         : CommitInfo.newBuilder().setMessage(stored).build();
   }
-
-  /** A node of release 0.4.0 leaves the mark in the message. */
-  public static CommitInfo read(CommitInfo logged) {
-    return logged.getImportBegan() != 0 ? logged : read(logged.getMessage());
-  }
 }

@@ -65,6 +65,11 @@ final class Attempts {
     return deadline;
   }
 
+  /** Whether no node has failed or refused it so far. */
+  boolean isFirst() {
+    return failures == 0 && search == null;
+  }
+
   /** For {@link Call#patience}. It grows when all nodes seem to be slow. */
   int patience() {
     boolean usual = slowFailures < 2 || (search != null && !search.isExhausted());
@@ -181,7 +186,10 @@ final class Attempts {
 
   /** Notes that the node is cut off from the replicas with these addresses. */
   void cutOff(Node node, List<String> unreached, boolean lacksReplica) {
-    node.shun();
+    // One that has just committed is cut off from this shard only, and still the best for its own.
+    if (!node.isWorking(System.nanoTime() - SLOW)) {
+      node.shun();
+    }
     if (search == null) {
       search = new FreshSearch(nodes, node, unreached, lacksReplica);
     } else {

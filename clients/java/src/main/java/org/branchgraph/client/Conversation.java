@@ -66,7 +66,6 @@ final class Conversation {
     this.database = database;
     this.route = route;
     this.begin = begin.setBranch(route.branch.id()).setGeneration(route.branch.generation());
-
     this.rerunnable = rerunnable;
   }
 
@@ -180,7 +179,7 @@ final class Conversation {
     }
     calledAt = System.nanoTime();
     var exchange = new Exchange(edits, operation, attempts);
-    exchange.proceed();
+    exchange.start();
     return exchange.result;
   }
 
@@ -259,6 +258,16 @@ final class Conversation {
       this.operation = operation;
     }
 
+    void start() {
+      // A query may take any time, and an open transaction may hold what others wait for.
+      if (session != null || operation.hasQuery()) {
+        proceed();
+      } else {
+        ShardGate gate = route.gateFor(firstEntity(), begin.getStrong() || anchor != null);
+        gate.pass(attempts, result, this::proceed, this::fail);
+      }
+    }
+
     void proceed() {
       try {
         sendPiece();
@@ -304,6 +313,7 @@ final class Conversation {
             !begin.getStrong() && !request.hasCommit() && route.takeInterruption(firstRead);
         begin.setAfterCut(begin.getAfterCut() || repeats || attempts.foundNoneFresh());
         begin.setHasOtherNodes(attempts.hasOtherRefusers());
+        begin.setHeldBack(route.takeHeldBack(held != null));
         request.setBegin(begin.setStretches(route.wantsStretches(System.nanoTime())));
       }
       if (request.hasCommit()) {
@@ -352,12 +362,12 @@ final class Conversation {
         before.hasTurn = false;
         return false;
       }
-      Wait next =
+      route.countHeldBack(before == null ? 1 : 0);
+      held =
           before == null
               ? new Wait(target, hint, System.nanoTime(), attempts.share(1, 2))
               : new Wait(target, hint, before.since, before.until);
-      held = next;
-      return target.holdBack(next);
+      return target.holdBack(held);
     }
 
     private final class Wait implements Backlog.Waiter {
@@ -581,7 +591,6 @@ final class Conversation {
         } else if (error instanceof OutcomeUnknownException) {
           // Whatever the node was unsure of, none of the user's edits were at stake.
           retryOrFail(new UnavailableException(String.valueOf(error.getMessage())), false);
-
         } else {
           retryOrFail(error, error instanceof UnavailableException && attempts.failed(node));
         }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -44,8 +45,17 @@ final class Route {
     String of(String id) {
       int hash = IdHash.of(id.getBytes(UTF_8));
       uses[hash & (uses.length - 1)]++;
+      return nodes[indexOf(hash)];
+    }
+
+    /** The first hash of the id's shard. */
+    long shardOf(String id) {
+      return from[indexOf(IdHash.of(id.getBytes(UTF_8)))];
+    }
+
+    private int indexOf(int hash) {
       int found = Arrays.binarySearch(from, Integer.toUnsignedLong(hash));
-      return nodes[found >= 0 ? found : Math.max(0, -found - 2)];
+      return found >= 0 ? found : Math.max(0, -found - 2);
     }
 
     int usesOf(String id) {
@@ -53,7 +63,12 @@ final class Route {
     }
   }
 
+  /** A shard without a majority may still serve weak reads. The shard is -1 if it is not known. */
+  private record GateKey(long shard, boolean needsLeader) {}
+
   final BranchKey branch;
+
+  private final Map<GateKey, ShardGate> gates = new ConcurrentHashMap<>();
 
   /** The stamp of the client's newest commit here. */
   private final AtomicLong ownLast = new AtomicLong();
@@ -62,6 +77,7 @@ final class Route {
   private final Set<String> interrupted = ConcurrentHashMap.newKeySet();
 
   private final AtomicInteger begins = new AtomicInteger();
+  private final AtomicInteger heldBack = new AtomicInteger();
   private volatile long mapDue = System.nanoTime();
   private volatile long countedAt = mapDue;
 
@@ -84,6 +100,13 @@ final class Route {
   String nodeFor(String id) {
     Leaders known = leaders;
     return known.nodes.length == 0 || id.isEmpty() || isLight() ? hint : known.of(id);
+  }
+
+  /** For a transaction that starts with this entity, which may be empty. */
+  ShardGate gateFor(String id, boolean needsLeader) {
+    Leaders known = leaders;
+    long shard = known.nodes.length == 0 || id.isEmpty() ? -1 : known.shardOf(id);
+    return gates.computeIfAbsent(new GateKey(shard, needsLeader), key -> new ShardGate());
   }
 
   /** Whether this client does too little here to be worth a connection to each shard's leader. */
@@ -134,6 +157,16 @@ final class Route {
     }
     mapDue = now + MAP_GAP_NANOS;
     return true;
+  }
+
+  /** Counts the transactions that begin to wait in a backlog. */
+  void countHeldBack(int transactions) {
+    heldBack.addAndGet(transactions);
+  }
+
+  /** For {@code Begin.held_back}, as a transaction is sent that may have waited itself. */
+  int takeHeldBack(boolean waited) {
+    return (heldBack.get() == 0 ? 0 : heldBack.getAndSet(0)) - (waited ? 1 : 0);
   }
 
   /** The lane of the best node that serves the branch best, or 0 for any. */

@@ -143,29 +143,15 @@ public final class Transaction implements AutoCloseable {
 
   /**
    * The outgoing links that have one of up to 100,000 pairs of a type and a target. A strong
-   * transaction does not conflict with changes to the entity's other links, except on a node of
-   * release 0.4.0.
+   * transaction does not conflict with changes to the entity's other links.
    */
   public Stream<Link> linksAmong(String id, Set<ParallelLinks> among) {
-    Set<ParallelLinks> wanted = Set.copyOf(among);
-    List<String> types = wanted.stream().map(ParallelLinks::getType).distinct().toList();
-    if (types.isEmpty()) {
+    if (among.isEmpty()) {
       return Stream.empty();
     }
-    // The type and the filter are for a node that lists more than was asked for.
-    var listing =
-        Reads.listing(id, false, types.size() == 1 ? types.get(0) : null).toBuilder()
-            .addAllAmong(wanted)
-            .build();
+    var listing = Reads.listing(id, false, null).toBuilder().addAllAmong(among).build();
     Reads reads = lazyReads();
-    return Page.lazily(() -> reads.links(listing))
-        .filter(
-            link ->
-                wanted.contains(
-                    ParallelLinks.newBuilder()
-                        .setType(link.type())
-                        .setOtherEnd(link.target())
-                        .build()));
+    return Page.lazily(() -> reads.links(listing));
   }
 
   public CompletableFuture<List<Link>> linksFromAsync(String id, @Nullable String type) {

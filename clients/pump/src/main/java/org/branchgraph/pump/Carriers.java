@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.branchgraph.api.Carried;
+import org.branchgraph.pump.Workers.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /** Decides who carries a job's chunks: the nodes if they can, and otherwise this process. */
@@ -14,6 +15,9 @@ final class Carriers {
 
   /** A partner that is recovering from a crash would serve this process no sooner than a node. */
   private static final int TRIES_BY_NODES = 8;
+
+  /** A third of the time that a node allows its call to the partner. */
+  private static final int LATE_MILLIS = 5000;
 
   private final Workers here;
   private final Workers all;
@@ -50,16 +54,22 @@ final class Carriers {
     if (!onNodes) {
       return byThisProcess.get();
     }
-    return turns.inTurn(
-        () -> {
-          Carried carried = unlessFailed(byNode);
-          for (int tries = 1; carried.getReached() && tries < TRIES_BY_NODES; tries++) {
-            carried = unlessFailed(byNode);
-          }
-          return isHindered(carried)
-              ? here.inTurn(() -> unlessFailed(byThisProcess))
-              : result.apply(carried);
-        });
+    for (int tries = 1; ; tries++) {
+      Carried carried = turns.inTurn(() -> unlessFailed(byNode), Carriers::outcomeOf);
+      if (!carried.getReached() || tries == TRIES_BY_NODES) {
+        return isHindered(carried)
+            ? here.inTurn(() -> unlessFailed(byThisProcess))
+            : result.apply(carried);
+      }
+    }
+  }
+
+  /** By the partner's own time, since a distant one is slow without any queue. */
+  static Outcome outcomeOf(Carried carried) {
+    if (carried.hasObstacle()) {
+      return Outcome.FAILED;
+    }
+    return carried.getApplied().getMillis() > LATE_MILLIS ? Outcome.LATE : Outcome.IN_TIME;
   }
 
   /** Hundreds may be waiting for their turn, and each would take minutes to fail by itself. */

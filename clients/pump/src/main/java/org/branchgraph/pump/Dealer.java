@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.branchgraph.api.CarriedChunk;
 import org.branchgraph.api.CutRequest;
 import org.branchgraph.api.CutRequest.Piece;
@@ -88,7 +90,8 @@ record Dealer(Workers workers, Carriage carriage, int chunkSize, Meter meter) {
 
   /**
    * Most runs fit one chunk, so first chunks go in batches; the rest goes in slices. Each
-   * destination goes on at its own pace, but a run that may have to be spread waits for all.
+   * destination goes on at its own pace, and then takes from the {@link Reserve}. But a run that
+   * may have to be spread waits for all.
    *
    * @param partner null for files and repositories
    */
@@ -100,20 +103,37 @@ record Dealer(Workers workers, Carriage carriage, int chunkSize, Meter meter) {
     Waiting waiting = new Waiting(meter, pieces.size());
     List<RunSize> sizes = Collections.synchronizedList(new ArrayList<>());
     List<Begun> postponed = Collections.synchronizedList(new ArrayList<>());
-    placesOf(pieces, partner)
+    BiFunction<List<Piece>, Destination, List<Slice>> begin =
+        (own, to) -> {
+          List<Begun> begun = carryFirstChunks(own, pieces.size(), to, waiting);
+          sizes.addAll(Lists.transform(begun, Begun::left));
+          long large = own.size() == pieces.size() ? 0 : Partner.leastToSpread(waiting.leftOfAll());
+          var byWait = begun.stream().collect(partitioningBy(it -> it.left().getBytes() >= large));
+          postponed.addAll(requireNonNull(byWait.get(true)));
+          return slice(requireNonNull(byWait.get(false)));
+        };
+    Reserve.Division division = Reserve.divide(pieces, partner, workers);
+    Reserve reserve = division.reserve();
+    Consumer<Destination> takeOn =
+        to -> {
+          for (List<Piece> more = reserve.take(to); !more.isEmpty(); more = reserve.take(to)) {
+            to.requireJobAlive();
+            requireNonNull(partner).placeOn(to.node, Reserve.runsOf(more));
+            carrySlices(begin.apply(more, to), to);
+          }
+        };
+    division
+        .places()
         .forEach(
             workers,
-            pieces,
+            division.placed(),
             piece -> piece,
             (to, own) -> {
-              List<Begun> begun = carryFirstChunks(own, pieces.size(), to, waiting);
-              sizes.addAll(Lists.transform(begun, Begun::left));
-              long large =
-                  own.size() == pieces.size() ? 0 : Partner.leastToSpread(waiting.leftOfAll());
-              var byWait =
-                  begun.stream().collect(partitioningBy(it -> it.left().getBytes() >= large));
-              postponed.addAll(requireNonNull(byWait.get(true)));
-              carrySlices(slice(requireNonNull(byWait.get(false))), to);
+              List<Runnable> tasks = new ArrayList<>();
+              begin.apply(own, to).forEach(slice -> tasks.add(() -> carryAll(slice, to)));
+              // These start while the node's last slices travel, so its queue does not run dry.
+              tasks.addAll(Collections.nCopies(reserve.takersAt(to), () -> takeOn.accept(to)));
+              to.workers.forEach(tasks, to::runOrFailJob);
             });
     if (partner != null && !postponed.isEmpty()) {
       partner.spread(sizes);
@@ -126,7 +146,7 @@ record Dealer(Workers workers, Carriage carriage, int chunkSize, Meter meter) {
   private static Places placesOf(List<Piece> pieces, @Nullable Partner partner) {
     return partner == null || pieces.size() < 2
         ? Places.UNKNOWN
-        : partner.places(pieces.stream().map(Piece::getRun).distinct().toList());
+        : partner.places(Reserve.runsOf(pieces));
   }
 
   /** Returns the pieces that have more. */

@@ -9,15 +9,29 @@ import java.util.concurrent.atomic.AtomicReference;
 final class Destination {
   final Workers workers;
 
+  /** Its client address. Empty for any. */
+  final String node;
+
   /** Whichever node has taken that one's place, as far as is known. Empty for any. */
   volatile String leader;
 
   private final AtomicReference<RuntimeException> failureOfJob;
 
-  Destination(Workers workers, String leader, AtomicReference<RuntimeException> failureOfJob) {
+  Destination(Workers workers, String node, AtomicReference<RuntimeException> failureOfJob) {
     this.failureOfJob = failureOfJob;
     this.workers = workers;
-    this.leader = leader;
+    this.node = node;
+    leader = node;
+  }
+
+  /** Tells the other tasks of a failure at once, since those that take from a reserve run long. */
+  void runOrFailJob(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException e) {
+      failureOfJob.set(e);
+      throw e;
+    }
   }
 
   /** A job that has failed at another destination would otherwise go on here for hours. */

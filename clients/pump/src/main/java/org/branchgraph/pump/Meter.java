@@ -1,6 +1,7 @@
 package org.branchgraph.pump;
 
 import java.util.function.Consumer;
+import org.branchgraph.api.Carried;
 
 /** Counts chunks from any thread, and tells a listener, one call at a time. */
 final class Meter {
@@ -23,6 +24,12 @@ final class Meter {
           total = total.plus(new Moved(records, 1, bytes, 0));
           listener.accept(total);
         });
+  }
+
+  /** Counts a node's call, and returns its reply. */
+  Carried count(Carried reply) {
+    turns.run(() -> total = total.plus(new Moved(0, 0, 0, 0, NodeCalls.of(reply))));
+    return reply;
   }
 
   Moved total() {

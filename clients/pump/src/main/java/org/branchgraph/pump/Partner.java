@@ -131,9 +131,23 @@ public final class Partner {
 
   /** Also has the cluster choose the places of new mirrors. */
   Places places(List<Run> runs) {
+    return places(runs, SpreadRequest.getDefaultInstance());
+  }
+
+  /** Leaves those of new mirrors undecided. */
+  Places knownPlaces(List<Run> runs) {
+    return places(runs, SpreadRequest.newBuilder().setPostponing(true).build());
+  }
+
+  /** Asks that new mirrors lie on the node. */
+  void placeOn(String node, List<Run> runs) {
+    places(runs, SpreadRequest.newBuilder().setPreferredNode(node).build());
+  }
+
+  private Places places(List<Run> runs, SpreadRequest terms) {
     Map<Run, RunPlace> byRun = new HashMap<>();
     for (List<Run> some : Lists.partition(runs, PLACED_AT_ONCE)) {
-      var request = SpreadRequest.newBuilder().setOrigin(origin).addAllPlaced(some).build();
+      var request = terms.toBuilder().setOrigin(origin).addAllPlaced(some).build();
       SpreadResult result = cluster.call(SyncTargetGrpc.getSpreadMethod(), request);
       for (int i = 0; i < result.getPlacesCount(); i++) {
         byRun.put(some.get(i), result.getPlaces(i));

@@ -1,6 +1,7 @@
 package org.branchgraph.pump;
 
 import com.google.common.collect.Multimaps;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
@@ -18,6 +19,20 @@ record Places(Map<Run, RunPlace> byRun) {
   private static final int CALLS_PER_LANE = 8;
 
   private static final int CALLS_PER_NODE_MIN = 16;
+
+  Places and(Places others) {
+    Map<Run, RunPlace> all = new HashMap<>(byRun);
+    all.putAll(others.byRun);
+    return new Places(all);
+  }
+
+  boolean isDecided(Run run) {
+    return byRun.getOrDefault(run, RunPlace.getDefaultInstance()).getPartsCount() > 0;
+  }
+
+  int countNodes(List<Piece> pieces) {
+    return (int) pieces.stream().map(this::nodeOf).distinct().count();
+  }
 
   /** Divides the items and the workers by destination, and runs the task for all side by side. */
   <T> void forEach(
@@ -37,12 +52,7 @@ record Places(Map<Run, RunPlace> byRun) {
                   ? workers.count()
                   : Math.max(CALLS_PER_NODE_MIN, CALLS_PER_LANE * node.getLanes());
           var to = new Destination(workers.shareOf(atOnce, most), node.getNode(), failure);
-          try {
-            task.accept(to, each.getValue());
-          } catch (RuntimeException e) {
-            failure.set(e);
-            throw e;
-          }
+          to.runOrFailJob(() -> task.accept(to, each.getValue()));
         });
   }
 

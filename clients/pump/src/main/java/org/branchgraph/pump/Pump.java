@@ -1,5 +1,6 @@
 package org.branchgraph.pump;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
@@ -100,23 +101,22 @@ public final class Pump {
     Partner partner = target.patient();
     Meter meter = new Meter(progress);
     SendChunksRequest directions = partner.directions();
-    Dealer dealer =
-        directions == null
-            ? new Dealer(workers, to(partner), chunkSize, meter)
-            : dealer(() -> directions, to(partner), (request, carried) -> {}, chunkSize, meter);
+    Supplier<Dealer> dealer =
+        Suppliers.memoize(
+            () ->
+                directions == null
+                    ? new Dealer(workers, to(partner), chunkSize, meter)
+                    : dealer(() -> directions, to(partner), (cut, sent) -> {}, chunkSize, meter));
     List<String> unpublished = List.of();
     List<Long> begun = new ArrayList<>();
     for (int plans = 0; plans < PLANS_MAX; plans++) {
-      // What an interrupted sync left ready to publish need not travel again.
-      partner.settle(List.of());
+      // A node's first trial of the way loads its client, which takes about as long as a plan.
       SyncPlan plan =
-          plan(
-              PlanRequest.newBuilder()
-                  .addAllBranches(branches)
-                  .setHoldings(partner.holdings())
-                  .setSkipsUnfit(true));
+          directions == null
+              ? plan(partner, branches)
+              : beside(dealer, () -> plan(partner, branches));
       begun.add(plan.getBegunAt());
-      unpublished = deliver(plan, partner, dealer);
+      unpublished = deliver(plan, partner, dealer.get());
       if (unpublished.isEmpty()) {
         Holdings.Builder held = partner.holdings().toBuilder();
         for (long each : begun) {
@@ -131,6 +131,26 @@ public final class Pump {
     }
     throw new IllegalStateException(
         "the mirrors keep changing under this sync; run one at a time: " + unpublished.get(0));
+  }
+
+  private SyncPlan plan(Partner partner, List<String> branches) {
+    // What an interrupted sync left ready to publish need not travel again.
+    partner.settle(List.of());
+    return plan(
+        PlanRequest.newBuilder()
+            .addAllBranches(branches)
+            .setHoldings(partner.holdings())
+            .setSkipsUnfit(true));
+  }
+
+  private <T> T beside(Supplier<?> other, Supplier<T> step) {
+    List<T> result = new ArrayList<>();
+    workers.forEach(
+        List.<Supplier<?>>of(other, () -> result.add(step.get())),
+        task -> {
+          var unused = task.get();
+        });
+    return result.get(0);
   }
 
   /** Writes the branches' changes since a stamp, or with 0 their whole state, as chunk files. */
@@ -253,7 +273,7 @@ public final class Pump {
                   to.workers,
                   () -> {
                     var asked = directions.get().toBuilder().setCut(request).setGateway(to.leader);
-                    return source.call(send, asked.build());
+                    return meter.count(source.call(send, asked.build()));
                   },
                   reply -> {
                     to.leader = reply.getLeader();

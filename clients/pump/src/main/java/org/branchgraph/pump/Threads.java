@@ -8,32 +8,33 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Workers that are threads, which live for one list of items. */
 record Threads(int count, Window window) implements Workers {
-  /** Of the most and the fewest calls that a part of a job has under way. */
-  private static final int PART_WIDTH_RATIO = 4;
+  /** Of the most calls that a part of a job has under way, and those that it begins with. */
+  private static final int PART_WIDTH_RATIO = 2;
 
   @Override
   public Workers growingTo(int most) {
     int threads = Math.max(count, most);
-    return new Threads(threads, new Window(count, threads, System::nanoTime));
+    return new Threads(threads, new Window(count, count, threads, System::nanoTime));
   }
 
   @Override
   public Workers shareOf(int parts, int most) {
     int threads = Math.min(most, IntMath.divide(count, parts, CEILING));
-    int least = IntMath.divide(window.least(), parts, CEILING);
+    int least = Math.min(threads, IntMath.divide(window.least(), parts, CEILING));
     // A share of the usual least is too few for a part that starts cold, or after an outage.
-    least = Math.min(threads, Math.max(least, parts > 1 ? threads / PART_WIDTH_RATIO : 0));
-    return new Threads(threads, new Window(least, threads, System::nanoTime));
+    int first = Math.max(least, parts > 1 ? threads / PART_WIDTH_RATIO : 0);
+    return new Threads(threads, new Window(least, first, threads, System::nanoTime));
   }
 
   @Override
-  public <T> T inTurn(Supplier<T> call) {
-    return window.pass(call);
+  public <T> T inTurn(Supplier<T> call, Function<T, Outcome> judge) {
+    return window.pass(call, judge);
   }
 
   @Override

@@ -1,12 +1,17 @@
 package org.branchgraph.pump;
 
 import java.time.Duration;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.branchgraph.pump.Workers.Outcome;
 
 /**
  * Bounds the calls under way. A prompt call makes room for two more, and a slow one for two less. A
  * cluster's size is no guide, since a job may rest on one of its shards, or on a small partner.
+ *
+ * <p>Other windows fill the same partner, so what is usual may be a queue that outlasts the calls'
+ * deadline. A call's {@link Outcome} therefore overrules its time.
  */
 final class Window {
   private static final long PROMPT_NANOS = Duration.ofSeconds(3).toNanos();
@@ -14,6 +19,7 @@ final class Window {
   private static final double WEIGHT_OF_A_CALL = 0.125;
 
   private final int least;
+  private final int first;
   private final int most;
   private final LongSupplier nanos;
 
@@ -21,24 +27,32 @@ final class Window {
   private int width;
   private int underWay;
 
+  /** The first width, until a call has failed. */
+  private int floor;
+
   /** What a call takes among few. Cold nodes and distant partners make that long too. */
   private double usualNanos;
 
-  Window(int least, int most, LongSupplier nanos) {
+  Window(int least, int first, int most, LongSupplier nanos) {
     this.least = least;
+    this.first = first;
     this.most = most;
     this.nanos = nanos;
-    width = least;
+    width = first;
+    floor = first;
   }
 
-  <T> T pass(Supplier<T> call) {
-    boolean amongFew = enter() <= 2 * least;
+  <T> T pass(Supplier<T> call, Function<T, Outcome> judge) {
+    boolean amongFew = enter() <= 2 * first;
     int widthThen = width();
     long began = nanos.getAsLong();
+    Outcome outcome = Outcome.FAILED;
     try {
-      return call.get();
+      T result = call.get();
+      outcome = judge.apply(result);
+      return result;
     } finally {
-      leave(nanos.getAsLong() - began, amongFew, widthThen);
+      leave(outcome, nanos.getAsLong() - began, amongFew, widthThen);
     }
   }
 
@@ -62,14 +76,20 @@ final class Window {
     return ++underWay;
   }
 
-  private synchronized void leave(long took, boolean amongFew, int widthThen) {
-    if (amongFew) {
+  private synchronized void leave(Outcome outcome, long took, boolean amongFew, int widthThen) {
+    if (amongFew && outcome == Outcome.IN_TIME) {
       usualNanos += WEIGHT_OF_A_CALL * (took - usualNanos);
     }
-    boolean prompt = took < Math.max(PROMPT_NANOS, 2 * usualNanos);
+    floor = outcome == Outcome.FAILED ? least : floor;
     // One outage makes all calls under way slow, and says little about how many fit afterwards.
-    int floor = Math.max(least, Math.min(width, widthThen / 2));
-    width = Math.max(floor, Math.min(most, width + (prompt ? STEP : -STEP)));
+    int halved = Math.max(floor, Math.min(width, widthThen / 2));
+    int wanted =
+        switch (outcome) {
+          case IN_TIME -> width + (took < Math.max(PROMPT_NANOS, 2 * usualNanos) ? STEP : -STEP);
+          case LATE -> width - STEP;
+          case FAILED -> halved;
+        };
+    width = Math.max(halved, Math.min(most, wanted));
     underWay--;
     // A thousand may be waiting, and no more than these can go on.
     for (int woken = 0; woken <= STEP; woken++) {

@@ -2,10 +2,19 @@ package org.branchgraph.pump;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A way to keep several calls under way. */
 public interface Workers {
+  /** What a call has shown of the queue at the cluster that takes its chunks. */
+  enum Outcome {
+    IN_TIME,
+    /** It came too near its deadline there. */
+    LATE,
+    FAILED
+  }
+
   /** Runs the task for every item, some at a time. If one throws, so does this, once none runs. */
   <T> void forEach(List<T> items, Consumer<T> task);
 
@@ -24,10 +33,15 @@ public interface Workers {
 
   /** Makes the call once there is room for another. */
   default <T> T inTurn(Supplier<T> call) {
+    return inTurn(call, result -> Outcome.IN_TIME);
+  }
+
+  /** As the other, for a call whose result tells whether there are too many. */
+  default <T> T inTurn(Supplier<T> call, Function<T, Outcome> judge) {
     return call.get();
   }
 
   static Workers threads(int count) {
-    return new Threads(count, new Window(count, count, System::nanoTime));
+    return new Threads(count, new Window(count, count, count, System::nanoTime));
   }
 }

@@ -3,12 +3,15 @@ package org.branchgraph.pump;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.branchgraph.api.Carried;
+import org.branchgraph.pump.Workers.Outcome;
 import org.junit.jupiter.api.Test;
 
 class WindowTest {
   private final AtomicLong nanos = new AtomicLong();
-  private final Window window = new Window(2, 10, nanos::get);
+  private final Window window = new Window(2, 2, 10, nanos::get);
 
   @Test
   void promptCallsWidenItAndSlowOnesNarrowItWithinItsBounds() {
@@ -30,15 +33,44 @@ class WindowTest {
     assertThat(window.width()).isEqualTo(5);
   }
 
+  @Test
+  void callsThatQueueAtThePartnerNarrowItHoweverUsualTheyAre() {
+    widthAfter(12, Duration.ofSeconds(7));
+    Carried.Builder queued = Carried.newBuilder();
+    queued.getAppliedBuilder().setMillis(6000);
+    for (int i = 0; i < 4; i++) {
+      answer(window, queued);
+    }
+    assertThat(window.width()).isEqualTo(2);
+  }
+
+  @Test
+  void aFailedCallHalvesItAtOnceAlsoBelowItsFirstWidth() {
+    Window share = new Window(2, 12, 48, nanos::get);
+    Carried.Builder failed = Carried.newBuilder().setObstacle("timed out").setReached(true);
+    assertThat(List.of(answer(share, failed), answer(share, failed), answer(share, failed)))
+        .containsExactly(6, 3, 2);
+  }
+
+  private int answer(Window asked, Carried.Builder reply) {
+    asked.pass(
+        () -> {
+          nanos.addAndGet(Duration.ofSeconds(7).toNanos());
+          return reply.build();
+        },
+        Carriers::outcomeOf);
+    return asked.width();
+  }
+
   private long overlap(int calls) {
     return calls == 0
         ? nanos.addAndGet(Duration.ofSeconds(30).toNanos())
-        : window.pass(() -> overlap(calls - 1));
+        : window.pass(() -> overlap(calls - 1), unused -> Outcome.IN_TIME);
   }
 
   private int widthAfter(int calls, Duration each) {
     for (int i = 0; i < calls; i++) {
-      window.pass(() -> nanos.addAndGet(each.toNanos()));
+      window.pass(() -> nanos.addAndGet(each.toNanos()), unused -> Outcome.IN_TIME);
     }
     return window.width();
   }

@@ -50,6 +50,10 @@ final class ScratchCluster implements Closeable, RaftReplication.Alarms {
   static final int LANES = 2;
   private static final long STORE_BYTES = 24 << 20;
   private static final long CACHE_BYTES = 4 << 20;
+
+  /** Too small for the graph, or forks would never read from an image or from another node. */
+  private static final long INHERITED_BYTES = 96 << 10;
+
   private static final long START_SECONDS_MAX = 30;
   private static final Rules RULES =
       Policy.defaults().setRetentionMillis(5000).setForkShards(1).setBalance(false).build();
@@ -125,8 +129,8 @@ final class ScratchCluster implements Closeable, RaftReplication.Alarms {
             () -> "",
             () -> 0,
             CACHE_BYTES,
-            CACHE_BYTES,
-            0);
+            INHERITED_BYTES,
+            CACHE_BYTES);
     Node node = machinery.newNode(settings);
     var clients =
         new GrpcServer(

@@ -28,6 +28,8 @@ final class ScratchSession implements AutoCloseable {
   /** So that the lanes both gather and do not. */
   private static final int HURRIED_ONE_IN = 4;
 
+  private static final int BLOCKING_ONE_IN = 3;
+
   private static final Reply SILENCE =
       Reply.newBuilder().setProblem(Problem.getDefaultInstance()).build();
 
@@ -72,7 +74,7 @@ final class ScratchSession implements AutoCloseable {
 
   private void addCommit(Request.Builder request, long number) {
     CommitId.Builder id = CommitId.newBuilder().setClient(client).setSequence(number).setSent(now);
-    request.getCommitBuilder().setId(id).setIdIsNew(true);
+    request.getCommitBuilder().setId(id).setIdIsNew(true).setOwnLast(ownLast);
   }
 
   /** Begins a transaction and rolls it back. Returns its snapshot. */
@@ -90,7 +92,7 @@ final class ScratchSession implements AutoCloseable {
     long number = numbers.incrementAndGet();
     addCommit(steps[steps.length - 1], number);
     for (Request.Builder step : steps) {
-      Reply reply = ask(step.setTransaction(number));
+      Reply reply = ask(step.setTransaction(number).setSnapshotUnseen(!step.hasBegin()));
       if (reply.hasProblem()) {
         return;
       }
@@ -122,6 +124,7 @@ final class ScratchSession implements AutoCloseable {
       socket.send(
           batch
               .setNow(now)
+              .setPipelined(ThreadLocalRandom.current().nextInt(BLOCKING_ONE_IN) > 0)
               .setPatient(ThreadLocalRandom.current().nextInt(HURRIED_ONE_IN) > 0)
               .build());
     } catch (IOException e) {

@@ -25,6 +25,7 @@ import org.branchgraph.api.Get;
 import org.branchgraph.api.Link;
 import org.branchgraph.api.ListLinks;
 import org.branchgraph.api.MoveRequest;
+import org.branchgraph.api.PrepareRequest;
 import org.branchgraph.api.Prop;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.RunPassRequest;
@@ -40,7 +41,7 @@ import org.branchgraph.core.graph.Keys;
 /**
  * Every common kind of request, on a wide branch and on forks, again and again until closed.
  * Clients connect and replicas move too: the JVM throws code away when it takes a path that it has
- * not seen.
+ * not seen. For that reason the requests also have every field that the real clients set.
  */
 final class ScratchTraffic implements AutoCloseable {
   private static final int ENTITIES = 4000;
@@ -48,7 +49,12 @@ final class ScratchTraffic implements AutoCloseable {
   private static final int FORKS = 32;
   private static final int USERS = 6;
   private static final int BURST = 32;
+
+  /** More than a lane starts in one round. */
+  private static final int FLOOD = 100;
+
   private static final int CONTENT_BYTES_MAX = 1200;
+  private static final int PREPARE_CALLS_MAX = 8;
   private static final long CALL_SECONDS = 10;
   private static final Duration USER_PAUSE = Duration.ofMillis(5);
   private static final Duration GIVING_WAY_PAUSE = Duration.ofMillis(40);
@@ -82,10 +88,19 @@ final class ScratchTraffic implements AutoCloseable {
       sessions.getFirst().commit(load);
     }
     IntStream.range(0, FORKS).forEach(i -> forks.add(fork("fork-" + i)));
+    buildImages();
     IntStream.range(0, USERS).forEach(i -> users.repeat(this::transact, USER_PAUSE));
     users.repeat(this::upkeep, UPKEEP_PAUSE);
     users.repeat(this::moveReplica, UPKEEP_PAUSE);
     users.repeat(this::visit, VISIT_PAUSE);
+  }
+
+  private void buildImages() {
+    var request = PrepareRequest.newBuilder().setName(Charter.MAIN).setIncoming(true).build();
+    int calls = 1;
+    while (branches().prepare(request).getUnderWay() && calls < PREPARE_CALLS_MAX) {
+      calls++;
+    }
   }
 
   long transactions() {
@@ -113,7 +128,7 @@ final class ScratchTraffic implements AutoCloseable {
                   Traverse.newBuilder()
                       .setStart(anyId())
                       .setIncoming(toss())
-                      .setLimit(1 + below(50))));
+                      .setLimit(1 + below(200))));
       case 2 ->
           session.run(weak.setLinks(ListLinks.newBuilder().setId(anyId()).setIncoming(toss())));
       case 3 -> session.run(get(branch), get(branch), get(branch));
@@ -134,15 +149,15 @@ final class ScratchTraffic implements AutoCloseable {
    */
   private void burst() {
     int lane = leadingLane;
-    Request.Builder[] requests = new Request.Builder[BURST];
-    for (int i = 0; i < BURST; i++) {
-      BranchInfo fork = forks.get(below(FORKS));
+    Request.Builder[] requests = new Request.Builder[below(16) == 0 ? FLOOD : BURST];
+    for (int i = 0; i < requests.length; i++) {
+      BranchInfo fork = i == 0 ? main : forks.get(below(FORKS));
       requests[i] = toss() ? get(fork) : begin(fork, false).addAllEdits(anyEdits());
     }
     if (!sessions.get(lane).run(requests)) {
       leadingLane = (lane + 1) % sessions.size();
     }
-    transactions.addAndGet(BURST - 1);
+    transactions.addAndGet(requests.length - 1);
   }
 
   private static Request.Builder get(BranchInfo branch) {
@@ -226,6 +241,8 @@ final class ScratchTraffic implements AutoCloseable {
             .setBranch(branch.getId())
             .setGeneration(branch.getGeneration())
             .setStrong(strong)
+            .setStampOnDemand(strong && toss())
+            .setFreshOnly(below(4) > 0)
             .setStretches(below(64) == 0);
     return Request.newBuilder().setBegin(begin);
   }

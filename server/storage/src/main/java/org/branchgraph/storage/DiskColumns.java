@@ -32,6 +32,7 @@ final class DiskColumns implements AutoCloseable {
   private volatile boolean usesPacks;
   private volatile Runnable beforePacks = () -> {};
   private volatile boolean mayHaveOldContent = true;
+  private volatile boolean usesThreads;
   private boolean hasBegunPacks;
 
   DiskColumns(
@@ -67,6 +68,11 @@ final class DiskColumns implements AutoCloseable {
 
   void usePacks() {
     usesPacks = true;
+  }
+
+  /** Records and content are then written side by side, since all writes wait for both. */
+  void useThreads() {
+    usesThreads = true;
   }
 
   /** The step is taken before the first file that an earlier release would not know is written. */
@@ -133,20 +139,25 @@ final class DiskColumns implements AutoCloseable {
       beginPacks();
     }
     List<KeyRange> cleared = new ArrayList<>();
-    Interval deleted = null;
+    List<KeyRange> clearedContent = new ArrayList<>();
+    List<Interval> deleted = new ArrayList<>();
     NewFiles files;
     try (NewFiles.Writer writer = new NewFiles.Writer(this, Long.MAX_VALUE)) {
-      SortedSource record = changesOf(memtable, Column.GRAPH, cleared::add);
-      for (; record.key != null; record.next()) {
-        if (!record.isDeletion() || records.mayHave(record.key)) {
-          writer.records.add(record.key, record.isDeletion() ? null : record.value());
+      DiskWork ofRecords = () -> tabulate(changesOf(memtable, Column.GRAPH, cleared::add), writer);
+      DiskWork ofContent =
+          () ->
+              pack(changesOf(memtable, Column.CONTENT, clearedContent::add), writer, deleted::add);
+      if (packing && usesThreads) {
+        DiskWork.sideBySide(ofRecords, ofContent);
+      } else {
+        ofRecords.run();
+        if (packing) {
+          ofContent.run();
         }
-      }
-      if (packing) {
-        deleted = pack(changesOf(memtable, Column.CONTENT, cleared::add), writer);
       }
       files = writer.finish();
     }
+    cleared.addAll(clearedContent);
     add(
         cleared,
         files,
@@ -156,13 +167,21 @@ final class DiskColumns implements AutoCloseable {
             write(memtable, Column.CONTENT, !packing, changes);
           }
         });
-    if (deleted != null) {
-      packs.noteErased(deleted);
-    }
+    deleted.forEach(packs::noteErased);
   }
 
-  /** Returns the span of the deleted keys, if there are any. */
-  private @Nullable Interval pack(SortedSource content, NewFiles.Writer writer) throws IOException {
+  private void tabulate(SortedSource record, NewFiles.Writer writer) throws IOException {
+    for (; record.key != null; record.next()) {
+      if (!record.isDeletion() || records.mayHave(record.key)) {
+        writer.records.add(record.key, record.isDeletion() ? null : record.value());
+      }
+    }
+    writer.records.finish();
+  }
+
+  /** Reports the span of the deleted keys, if there are any. */
+  private void pack(SortedSource content, NewFiles.Writer writer, Consumer<Interval> erased)
+      throws IOException {
     Interval deleted = null;
     for (byte[] key = content.key; key != null; content.next(), key = content.key) {
       if (!content.isDeletion()) {
@@ -172,7 +191,9 @@ final class DiskColumns implements AutoCloseable {
         deleted = new Interval(deleted == null ? key : deleted.from(), Interval.after(key));
       }
     }
-    return deleted;
+    if (deleted != null) {
+      erased.accept(deleted);
+    }
   }
 
   private static SortedSource changesOf(

@@ -67,6 +67,7 @@ public final class TieredStore implements AutoCloseable {
   }
 
   void startThreads() {
+    columns.useThreads();
     buffer.startThread();
     merger.startThread(() -> {}, buffer::fail);
     placeMerger.startThread(columns.packs::deleteUnread, buffer::fail);

@@ -18,7 +18,8 @@ public final class Sockets {
   /** The kernel drops a connection whose data go unacknowledged for this long; no pings needed. */
   static final int SILENCE_MILLIS_MAX = 2000;
 
-  private static final int KEEPALIVE_SECONDS = 60;
+  /** A large cluster has a million idle sockets. Clouds' firewalls forget one after 240 s. */
+  private static final int KEEPALIVE_SECONDS = 180;
 
   /**
    * Each has an accept queue of its own. While a node is frozen, each peer leaves a dial there

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.time.Instant;
 import org.branchgraph.api.Manifest;
+import org.branchgraph.cli.sync.BackupCommand;
 import org.junit.jupiter.api.Test;
 
 class BackupCommandTest {

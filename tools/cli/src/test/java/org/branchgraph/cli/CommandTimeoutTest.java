@@ -25,4 +25,16 @@ class CommandTimeoutTest {
       assertThat(put.join().exitCode()).as(put.join().err()).isZero();
     }
   }
+
+  @Test
+  void aNodeThatIsGoneIsReportedAsUnavailable() {
+    try (LocalCluster cluster = SyncCommandsTest.oneNode()) {
+      cluster.nodes().getFirst().kill();
+      Cli query =
+          Cli.run(
+              "query", "RETURN 1", "--json", "--timeout", "2s", "--config", cluster.clientConfig());
+
+      assertThat(query.out()).containsPattern("\"error\" *: *\"Unavailable\"");
+    }
+  }
 }

@@ -106,7 +106,7 @@ class DataFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1", "2", "3", "4-early", "4", "5", "5-0.5.0"})
+  @ValueSource(strings = {"1", "2", "3", "4-early", "4", "5", "5-0.5.0", "6"})
   void anOlderBackupRestoresWhole(String format) throws IOException {
     unpack(format);
     Path fresh = dir.resolve("fresh");
@@ -119,11 +119,13 @@ class DataFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1-early", "1", "2", "3", "4-early", "4", "5", "5-0.4.1", "5-0.5.0"})
+  @ValueSource(strings = {"1-early", "1", "2", "3", "4-early", "4", "5", "5-0.4.1", "5-0.5.0", "6"})
   void anOlderFolderOpensWithAllItsDataAndTakesWrites(String format) throws IOException {
     unpack(format);
     cluster.up();
-    assertThat(dir.resolve("node-0/node.properties")).content().contains("format=5");
+    assertThat(dir.resolve("node-0/node.properties"))
+        .content()
+        .contains("format=" + (format.equals("6") ? 6 : 5));
     Path config = cluster.clientConfig();
     try (Database db = cluster.connect()) {
       assertThat(digests(db)).isEqualTo(isFrom3On(format) ? DIGESTS_OF_3 : DIGESTS);

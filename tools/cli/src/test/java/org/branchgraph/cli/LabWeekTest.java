@@ -152,15 +152,15 @@ class LabWeekTest {
   }
 
   private void finishTheUpgrade() throws IOException {
-    assertThat(json("upgrade", "status").get("version").asInt()).isEqualTo(4);
-    assertThat(json("upgrade", "finish").get("version").asInt()).isEqualTo(5);
+    assertThat(json("upgrade", "status").get("version").asInt()).isEqualTo(5);
+    assertThat(json("upgrade", "finish").get("version").asInt()).isEqualTo(6);
 
     LocalNode tooOld = cluster.node(1);
     tooOld.stop();
     builds.choose(false);
     tooOld.start();
     assertThat(Poll.until(PATIENCE, () -> !tooOld.isRunning())).isTrue();
-    assertThat(tooOld.log()).content().contains("the cluster has version 5");
+    assertThat(tooOld.log()).content().contains("the cluster has version 6");
 
     restart(true, 1);
     for (LocalNode node : cluster.nodes()) {

@@ -8,12 +8,12 @@ import java.nio.file.Path;
 import javax.tools.ToolProvider;
 
 /**
- * Builds what a later release might be: this one with a cluster version 5, which adds a kind of log
+ * Builds what a later release might be: this one with a cluster version 6, which adds a kind of log
  * entry. Nodes that take {@link #jvmOption} run whichever build was chosen when they start.
  */
 final class NextRelease {
   static final String NAME = "9.9.9";
-  static final String APPLIED = "Applied the entry of version 5";
+  static final String APPLIED = "Applied the entry of version 6";
 
   private static final Path SERVER = Path.of("../../server");
   private static final String CLASS_PATH = System.getProperty("java.class.path");
@@ -28,7 +28,7 @@ final class NextRelease {
       CLASS_PATH,
       "-d",
       dir.toString(),
-      patched("model", "catalog/ClusterVersion", "(RELEASE, 1, 4)", "(\"" + NAME + "\", 1, 5)"),
+      patched("model", "catalog/ClusterVersion", "(RELEASE, 1, 5)", "(\"" + NAME + "\", 1, 6)"),
       patched(
           "cluster",
           "cluster/Upgrades",
@@ -51,7 +51,7 @@ final class NextRelease {
           "shard/state/ShardState",
           "switch (adminCommand.getKindCase()) {",
           """
-          if (adminCommand.getUnknownFields().hasField(999) && next.getVersion() >= 5) {
+          if (adminCommand.getUnknownFields().hasField(999) && next.getVersion() >= 6) {
             System.err.println("%s");
             return;
           }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.ClusterStatus;
+import org.branchgraph.cli.print.Output;
+import org.branchgraph.cli.print.Props;
+import org.branchgraph.cli.print.ProtoJson;
 import org.junit.jupiter.api.Test;
 
 class OutputTest {

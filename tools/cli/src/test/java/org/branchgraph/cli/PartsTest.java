@@ -26,7 +26,7 @@ import org.branchgraph.client.InvalidArgumentException;
 import org.branchgraph.client.Transaction;
 import org.branchgraph.files.ImportOptions;
 import org.branchgraph.files.Part;
-import org.branchgraph.files.PartImporter;
+import org.branchgraph.files.parts.PartImporter;
 import org.branchgraph.local.ClusterSpec;
 import org.branchgraph.local.LocalCluster;
 import org.branchgraph.local.Ports;

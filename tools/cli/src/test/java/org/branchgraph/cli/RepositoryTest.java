@@ -28,6 +28,7 @@ import org.branchgraph.api.SyncSourceGrpc;
 import org.branchgraph.backup.Backup;
 import org.branchgraph.backup.ObjectStore;
 import org.branchgraph.backup.Repository;
+import org.branchgraph.cli.sync.Transfer;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.ExpiredException;

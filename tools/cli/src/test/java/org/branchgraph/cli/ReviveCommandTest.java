@@ -9,6 +9,7 @@ import java.util.List;
 import org.branchgraph.api.Revival;
 import org.branchgraph.api.RevivalList;
 import org.branchgraph.api.ReviveRequest;
+import org.branchgraph.cli.cluster.ReviveCommand;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 

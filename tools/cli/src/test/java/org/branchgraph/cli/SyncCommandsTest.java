@@ -16,6 +16,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.branchgraph.api.SyncProgressRequest;
 import org.branchgraph.api.SyncTargetGrpc;
+import org.branchgraph.cli.sync.BackupFolder;
+import org.branchgraph.cli.sync.Transfer;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.Isolation;

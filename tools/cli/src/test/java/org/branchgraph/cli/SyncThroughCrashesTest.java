@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
+import org.branchgraph.cli.sync.SyncCommand;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.Isolation;
 import org.branchgraph.client.Transaction;

@@ -9,6 +9,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.bench.WorkloadFile;
+import org.branchgraph.cli.print.Props;
+import org.branchgraph.cli.query.ShellCommand;
+import org.branchgraph.cli.query.Statements;
 import org.junit.jupiter.api.Test;
 
 /** Values on the command line and in the shell are what was meant, or are refused. */

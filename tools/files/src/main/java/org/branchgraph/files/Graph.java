@@ -9,7 +9,7 @@ import org.branchgraph.client.Link;
 import org.jspecify.annotations.Nullable;
 
 /** What an import reads of its branch. After a node's failure, it may hand a thing over twice. */
-interface Graph {
+public interface Graph {
   String ROOT = "root";
 
   /** The type that root has in a new cluster. */

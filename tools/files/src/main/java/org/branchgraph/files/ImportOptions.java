@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.branchgraph.files.rows.LinkTable;
 import org.jspecify.annotations.Nullable;
 
 /** What to import, and how to read it. */
@@ -43,7 +44,7 @@ public final class ImportOptions {
     /** Also removes all the table's other links, and the other entities of the files' types. */
     REPLACE_ALL;
 
-    boolean replaces() {
+    public boolean replaces() {
       return this == REPLACE || this == REPLACE_ALL;
     }
   }
@@ -131,16 +132,16 @@ public final class ImportOptions {
   public @Nullable String endSeparator;
 
   /** Whether the user has said what becomes of the links in doubt. */
-  boolean decidesDoubts() {
+  public boolean decidesDoubts() {
     return keepsOtherLinks() || removeLinks != null;
   }
 
-  boolean keepsOtherLinks() {
+  public boolean keepsOtherLinks() {
     return keepLinksInDoubt || existing == Existing.ADD;
   }
 
   /** The columns that an option names, and that a mistyped name would silently miss. */
-  Set<String> optionalColumns() {
+  public Set<String> optionalColumns() {
     Set<String> names = new LinkedHashSet<>(renames.keySet());
     Stream.of(ignoredColumns, linkColumns).forEach(names::addAll);
     Stream.of(typeColumn, linkTypeColumn).filter(Objects::nonNull).forEach(names::add);
@@ -151,7 +152,7 @@ public final class ImportOptions {
    * Equal for options that make the same entities and links of a file. It leaves out those that
    * answer a refusal, which the second run of an import may have to add.
    */
-  String meaning() {
+  public String meaning() {
     return Arrays.asList(
             entities.isEmpty(),
             links.isEmpty(),
@@ -175,11 +176,11 @@ public final class ImportOptions {
         .toString();
   }
 
-  boolean namesColumn(String title) {
+  public boolean namesColumn(String title) {
     return title.equals(idColumn) || title.equals(sourceColumn) || renames.containsKey(title);
   }
 
-  String defaultLinkType() {
+  public String defaultLinkType() {
     return Objects.requireNonNullElse(linkType, "link");
   }
 }

@@ -12,6 +12,14 @@ import org.branchgraph.client.DeniedException;
 import org.branchgraph.client.InvalidArgumentException;
 import org.branchgraph.client.NotFoundException;
 import org.branchgraph.client.StillLinkedException;
+import org.branchgraph.files.parts.Ledger;
+import org.branchgraph.files.plan.Attacher;
+import org.branchgraph.files.plan.ImportCommits;
+import org.branchgraph.files.plan.OtherReplacements;
+import org.branchgraph.files.plan.Plan;
+import org.branchgraph.files.plan.PlanWriter;
+import org.branchgraph.files.rows.Staging;
+import org.branchgraph.files.scratch.Scratch;
 
 /** Loads files into a branch. */
 public final class Importer {

@@ -1,6 +1,7 @@
 package org.branchgraph.files;
 
 import org.branchgraph.client.InvalidArgumentException;
+import org.branchgraph.files.values.BadValue;
 
 /** One of the equal shares of an import or export. They are numbered from 1. */
 public record Part(int number, int count) {

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Reports a count about once a second. Any thread may add to it. */
-final class Progress {
+public final class Progress {
   private static final long GAP = TimeUnit.SECONDS.toNanos(1);
 
   private final Consumer<String> lines;
@@ -18,7 +18,7 @@ final class Progress {
   private long done;
   private long reportedAt = System.nanoTime();
 
-  Progress(Consumer<String> lines) {
+  public Progress(Consumer<String> lines) {
     this(lines, lines);
   }
 
@@ -28,18 +28,18 @@ final class Progress {
   }
 
   /** For one of several tasks that run at once, whose counts would mix. */
-  Progress notesOnly() {
+  public Progress notesOnly() {
     return new Progress(_ -> {}, this::note);
   }
 
   /** Starts counting anew, towards a total, or with 0 towards an unknown end. */
-  synchronized void begin(String what, long total) {
+  public synchronized void begin(String what, long total) {
     this.what = what;
     this.total = total;
     this.done = 0;
   }
 
-  synchronized void add(long count) {
+  public synchronized void add(long count) {
     done += count;
     if (System.nanoTime() - reportedAt > GAP) {
       reportedAt = System.nanoTime();
@@ -49,13 +49,13 @@ final class Progress {
   }
 
   /** Says it once, though a file may be read both for entities and for links. */
-  synchronized void note(String line) {
+  public synchronized void note(String line) {
     if (noted.add(line)) {
       notes.accept(line);
     }
   }
 
-  static String number(long count) {
+  public static String number(long count) {
     return String.format(Locale.ROOT, "%,d", count);
   }
 }

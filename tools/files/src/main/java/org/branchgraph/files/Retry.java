@@ -12,18 +12,18 @@ import org.branchgraph.client.UnavailableException;
 import org.branchgraph.pump.Remote;
 
 /** Rides out failing nodes. */
-final class Retry {
+public final class Retry {
   private static final Duration PAUSE = Duration.ofMillis(200);
 
   private Retry() {}
 
   /** The work must be safe to repeat, also after it has taken effect. */
-  static <T> T patiently(Supplier<T> work) {
+  public static <T> T patiently(Supplier<T> work) {
     return once(work, _ -> work.get());
   }
 
   /** Work that turns out to have committed is not repeated: its stamp gives the result. */
-  static <T> T once(Supplier<T> work, LongFunction<T> committed) {
+  public static <T> T once(Supplier<T> work, LongFunction<T> committed) {
     Instant giveUpAt = null;
     OutcomeUnknownException unresolved = null;
     while (true) {

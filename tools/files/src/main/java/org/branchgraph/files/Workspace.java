@@ -18,6 +18,8 @@ import org.branchgraph.client.Entity;
 import org.branchgraph.client.Isolation;
 import org.branchgraph.client.Link;
 import org.branchgraph.client.Transaction;
+import org.branchgraph.files.scratch.Fact;
+import org.branchgraph.files.scratch.Sorter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,22 +28,34 @@ import org.jspecify.annotations.Nullable;
  * <p>Until its links are there, an entity is unreachable, and an import may outlast the retention.
  * So one transaction stays open throughout: the collector waits for it.
  */
-final class Workspace implements Graph, AutoCloseable {
+public final class Workspace implements Graph, AutoCloseable {
   private final Branch branch;
   private final long startStamp;
   private final LongFunction<Transaction> begin;
   private final Transaction guard;
 
-  Workspace(Branch branch) {
-    this(branch, branch.latestStamp(), stamp -> branch.transactionAfter(Isolation.WEAK, stamp));
+  public Workspace(Branch branch) {
+    this(
+        branch,
+        Retry.patiently(branch::latestStamp),
+        stamp -> branch.transactionAfter(Isolation.WEAK, stamp));
   }
 
   private Workspace(Branch branch, long startStamp, LongFunction<Transaction> begin) {
     this.branch = branch;
     this.startStamp = startStamp;
     this.begin = begin;
-    this.guard = begin.apply(startStamp);
-    guard.snapshot();
+    guard = Retry.patiently(() -> started(begin.apply(startStamp)));
+  }
+
+  private static Transaction started(Transaction transaction) {
+    try {
+      transaction.snapshot();
+      return transaction;
+    } catch (RuntimeException failure) {
+      transaction.close();
+      throw failure;
+    }
   }
 
   static Workspace readingAt(Branch branch, long stamp) {
@@ -49,7 +63,7 @@ final class Workspace implements Graph, AutoCloseable {
   }
 
   /** Sees every acknowledged commit, and takes no lock. */
-  static <T> T readLatest(Branch branch, Function<Transaction, T> read) {
+  public static <T> T readLatest(Branch branch, Function<Transaction, T> read) {
     return Retry.patiently(
         () -> {
           try (Transaction reader = branch.transactionAt(branch.latestStamp())) {
@@ -59,7 +73,7 @@ final class Workspace implements Graph, AutoCloseable {
   }
 
   /** Checks the facts against the branch as it is now, so many at a time. */
-  static boolean allHold(
+  public static boolean allHold(
       Branch branch, Sorter facts, int perRead, BiPredicate<Transaction, List<Fact>> check) {
     var hold = new AtomicBoolean(true);
     facts.forEachRange(
@@ -81,7 +95,7 @@ final class Workspace implements Graph, AutoCloseable {
    * Runs a function in a transaction that sees all that came before the import, and the import's
    * own commits. It rides out failing nodes, so the function must be safe to repeat.
    */
-  <T> T run(Function<Transaction, T> work) {
+  public <T> T run(Function<Transaction, T> work) {
     return Retry.patiently(
         () -> {
           try (Transaction transaction = begin.apply(startStamp)) {
@@ -92,7 +106,7 @@ final class Workspace implements Graph, AutoCloseable {
         });
   }
 
-  void commit(List<Edit> edits) {
+  public void commit(List<Edit> edits) {
     ifAny(edits, transaction -> edits.forEach(transaction::edit));
   }
 

@@ -8,6 +8,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.branchgraph.files.export.ExportFolder;
+import org.branchgraph.files.export.ExportMark;
+import org.branchgraph.files.export.Exporter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

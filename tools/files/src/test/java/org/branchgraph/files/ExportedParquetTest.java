@@ -12,6 +12,8 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
+import org.branchgraph.files.export.JsonLinesWriter;
+import org.branchgraph.files.values.JsonValues;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

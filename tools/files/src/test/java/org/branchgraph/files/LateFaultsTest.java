@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.branchgraph.client.Link;
+import org.branchgraph.files.scratch.Fact;
 import org.junit.jupiter.api.Test;
 
 /** Faults that lie far down in a file, or in a file that is no table. */

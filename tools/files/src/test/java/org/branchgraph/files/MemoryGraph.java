@@ -20,6 +20,12 @@ import java.util.stream.Stream;
 import org.branchgraph.api.Edit;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
+import org.branchgraph.files.plan.Edits;
+import org.branchgraph.files.plan.Plan;
+import org.branchgraph.files.rows.Staging;
+import org.branchgraph.files.scratch.Fact;
+import org.branchgraph.files.scratch.Scratch;
+import org.branchgraph.files.scratch.Sorter;
 import org.jspecify.annotations.Nullable;
 
 /** A branch in memory, with the store's rules for edits. */

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import org.branchgraph.files.read.Header;
+import org.branchgraph.files.read.InputFile;
 import org.junit.jupiter.api.Test;
 
 /** Options that say how a number is spelled or typed hold wherever it is read. */

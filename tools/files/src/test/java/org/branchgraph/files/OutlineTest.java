@@ -12,6 +12,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
+import org.branchgraph.files.plan.Outline;
+import org.branchgraph.files.scratch.Scratch;
 
 class OutlineTest {
   private static final int ENTITIES = 12;

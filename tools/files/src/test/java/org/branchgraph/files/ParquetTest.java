@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import org.branchgraph.files.read.InputFile;
+import org.branchgraph.files.read.SmallerGroups;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -239,6 +241,11 @@ class ParquetTest {
   @Test
   void soMayOneWhoseDictionaryHidesItsSize() throws IOException {
     assertThat(readInSmallHeap("repeated-geometry", "")).contains("30000 rows");
+  }
+
+  @Test
+  void alsoIfItsFirstValuesAreSmall() throws IOException {
+    assertThat(readInSmallHeap("late-geometry", "")).contains("30000 rows");
   }
 
   @ParameterizedTest

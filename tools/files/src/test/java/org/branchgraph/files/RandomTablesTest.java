@@ -26,6 +26,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.branchgraph.client.Link;
 import org.branchgraph.files.ImportOptions.Existing;
+import org.branchgraph.files.plan.Edits;
+import org.branchgraph.files.values.JsonValues;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.branchgraph.client.Link;
 import org.branchgraph.files.ImportOptions.Existing;
+import org.branchgraph.files.plan.Edits;
+import org.branchgraph.files.values.JsonValues;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 

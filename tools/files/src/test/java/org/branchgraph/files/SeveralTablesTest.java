@@ -20,6 +20,9 @@ import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.branchgraph.client.Link;
 import org.branchgraph.files.ImportOptions.Existing;
+import org.branchgraph.files.plan.Edits;
+import org.branchgraph.files.rows.LinkKeys;
+import org.branchgraph.files.values.Numerals;
 
 /**
  * Several tables link the same few places with one type, and are corrected at random, in part or

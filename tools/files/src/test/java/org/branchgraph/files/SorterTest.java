@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
-import org.branchgraph.files.Fact.Tag;
+import org.branchgraph.files.scratch.Fact;
+import org.branchgraph.files.scratch.Fact.Tag;
+import org.branchgraph.files.scratch.Scratch;
+import org.branchgraph.files.scratch.Sorter;
 import org.junit.jupiter.api.Test;
 
 class SorterTest {

@@ -9,7 +9,11 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
-import org.branchgraph.files.Fact.Tag;
+import org.branchgraph.files.plan.Edits;
+import org.branchgraph.files.rows.Staging;
+import org.branchgraph.files.scratch.Fact;
+import org.branchgraph.files.scratch.Fact.Tag;
+import org.branchgraph.files.scratch.Scratch;
 
 /** What an import writes to an empty branch, in the order of the files' rows. */
 record Staged(Map<String, Entity> entities, List<Link> links, List<String> notes) {

@@ -191,6 +191,12 @@ pq.write_table(
     write_statistics=False,
 )
 pq.write_table(
+    pa.table({"geometry": [b""] * 1000 + [bytes(12_000)] * 29_000, "id": ["a"] * 30_000}),
+    "late-geometry.parquet",
+    compression="zstd",
+    write_statistics=False,
+)
+pq.write_table(
     pa.table({"id": ["a", "b"], "levels": [[1.5, None], None]}),
     "gzip-second-version.parquet",
     compression="gzip",

@@ -25,6 +25,7 @@ import org.branchgraph.core.cluster.NodeParts;
 import org.branchgraph.core.cluster.NodeRoster;
 import org.branchgraph.core.cluster.NodeSettings;
 import org.branchgraph.core.cluster.Timings;
+import org.branchgraph.core.cluster.Upgrades;
 import org.branchgraph.core.cluster.WarmUp;
 import org.branchgraph.core.cluster.status.MachineTotals;
 import org.branchgraph.core.cluster.time.ClusterClock;
@@ -72,7 +73,7 @@ public final class Node {
   private final TokenCopy tokenCopy;
   private final Supplier<String> nodeTokenHash;
 
-  private final List<Entrance> entrances = new ArrayList<>();
+  private final List<AuthenticatingFrontend> entrances = new ArrayList<>();
   private final List<Collector.LaneParts> laneParts = new ArrayList<>();
 
   public Node(Host host, NodeSettings settings) {
@@ -115,6 +116,7 @@ public final class Node {
     Catalog access = catalog.on(lane);
     rpc.namePipelinedCallsOnce(
         () -> ClusterVersion.isInForce(ClusterVersion.SINCE_0_6_0, access.view()));
+    rpc.useOldFailureCodesWith(node -> Upgrades.mayRunRelease041(access.view(), node));
     Router router = new Router(rpc, access, peers, GroupChanges::plannedShards);
     Sites sites = new Sites(rpc, router, () -> images.readerOn(lane), heap.heapBytes());
     Queries queries = new Queries(router, sites, heap.heapBytes(), clock);
@@ -162,21 +164,22 @@ public final class Node {
       services.registerOnControlLane();
     }
     if (!lane.equals(control) || host.lanes().size() == 1) {
-      Entrance entrance = newEntrance(gateway, api);
-      catalog.watch(List.of(CatalogTable.TOKENS), () -> lane.execute(entrance::recheck));
-      membership.standing().watch(() -> lane.execute(entrance::recheck));
+      AuthenticatingFrontend authenticatingFrontend = newEntrance(gateway, api);
+      catalog.watch(
+          List.of(CatalogTable.TOKENS), () -> lane.execute(authenticatingFrontend::recheck));
+      membership.servingLease().watch(() -> lane.execute(authenticatingFrontend::recheck));
       gateway
           .sessions()
           .tabs()
           .keepIn(host.store(), entrances.size(), Math.max(1, host.lanes().size() - 1));
-      entrances.add(entrance);
+      entrances.add(authenticatingFrontend);
     }
   }
 
-  private Entrance newEntrance(Gateway gateway, Api api) {
+  private AuthenticatingFrontend newEntrance(Gateway gateway, Api api) {
     var authenticator =
         new Authenticator(gateway.lane(), gateway.catalog(), tokenCopy, nodeTokenHash);
-    return new Entrance(
+    return new AuthenticatingFrontend(
         gateway.lane(),
         gateway.catalog(),
         gateway.heap(),

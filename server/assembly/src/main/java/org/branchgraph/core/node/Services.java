@@ -121,7 +121,7 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
     new Upgrades(gateway.catalog(), gateway.clock(), gateway.router(), membership).register(duties);
     new GivenUpNodes(gateway.catalog(), gateway.router()).register(duties);
     membership
-        .steward()
+        .placementController()
         .afterEachRound(new TornCommits(gateway.catalog(), gateway.router())::startIfDue);
     SyncJanitor.register(gateway.catalog(), gateway.clock(), gateway.router(), duties);
     new LoadDriver(gateway.catalog(), gateway.clock(), gateway.router(), gateway.views())

@@ -58,6 +58,8 @@ final class Admission {
   private static final long SIGN_OFF_MILLIS = 3000;
   private static final long REMIND_MILLIS = 10_000;
 
+  private static final long RELEASE_CHECK_MILLIS = 1000;
+
   private record Greeter(NodeRow node, long clockOffset) {}
 
   private final Rpc rpc;
@@ -75,6 +77,7 @@ final class Admission {
   private final Set<String> inNoCluster = new HashSet<>();
   private @Nullable String acquaintance;
   private boolean drafting;
+  private Promise<Done> releaseWatch = Promise.of(DONE);
 
   /** The disks in the charter, by address; read on first use. */
   private @Nullable Map<String, Long> founders;
@@ -103,6 +106,7 @@ final class Admission {
   @Nullable Delta findCluster() {
     if (catalog.view().version() > 0) {
       founded.complete(DONE);
+      refuseOldReleases();
       return null;
     }
     Delta charter = state.charter();
@@ -203,14 +207,7 @@ final class Admission {
     Deadline deadline = lane.deadline(ROLL_CALL_MILLIS);
     Map<NodeRow, Promise<NodeRow>> answers = new LinkedHashMap<>();
     for (Greeter greeter : greeters.values()) {
-      answers.put(
-          greeter.node(),
-          rpc.call(
-              greeter.node().getAddress(),
-              Exchange.CONTROL_SLOT,
-              ROLL_CALL,
-              Empty.getDefaultInstance(),
-              deadline));
+      answers.put(greeter.node(), askForRow(greeter.node(), deadline));
     }
     answers.forEach(
         (node, answer) -> {
@@ -218,6 +215,58 @@ final class Admission {
             greeters.remove(node.getAddress());
           }
         });
+  }
+
+  private Promise<NodeRow> askForRow(NodeRow node, Deadline deadline) {
+    return rpc.call(
+        node.getAddress(), Exchange.CONTROL_SLOT, ROLL_CALL, Empty.getDefaultInstance(), deadline);
+  }
+
+  /**
+   * Halts this node if it finds one of release 0.4.0 running, now or until the upgrade is finished.
+   * That release would misread what this one writes, and only its answer tells it from 0.4.1. The
+   * transport refuses earlier ones, and any later cluster version stops it.
+   */
+  private void refuseOldReleases() {
+    if (admitsOldReleases() && releaseWatch.isDone()) {
+      requireNoOldRelease();
+      releaseWatch = lane.start(this::watchForOldReleases);
+    }
+  }
+
+  private boolean admitsOldReleases() {
+    return !ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view());
+  }
+
+  private void watchForOldReleases() {
+    while (admitsOldReleases()) {
+      lane.sleep(RELEASE_CHECK_MILLIS);
+      requireNoOldRelease();
+    }
+  }
+
+  /** A row tells only what its node ran last, which after a full stop is the old release. */
+  private void requireNoOldRelease() {
+    Deadline deadline = lane.deadline(ROLL_CALL_MILLIS);
+    Census census = new Census(catalog.view(), List.of());
+    List<Promise<NodeRow>> answers =
+        NodeRoster.all(catalog.view()).stream()
+            .filter(node -> isOld(node) && !census.isRetired(node))
+            .filter(node -> !node.getAddress().equals(self.getAddress()))
+            .map(node -> askForRow(node, deadline))
+            .toList();
+    for (Promise<NodeRow> answer : answers) {
+      if (answer.settle() == null && isOld(answer.await())) {
+        throw new AssertionError(
+            "node %s runs release %s, and release %s shares a cluster only with 0.4.1 or later; stop all such nodes first"
+                .formatted(
+                    answer.await().getName(), answer.await().getRelease(), spoken.release()));
+      }
+    }
+  }
+
+  private static boolean isOld(NodeRow node) {
+    return Upgrades.newestOf(node) < ClusterVersion.SINCE_0_4_1;
   }
 
   private void foundIfAllAreHere() {
@@ -300,6 +349,7 @@ final class Admission {
     Deadline deadline = lane.deadline(REGISTER_MILLIS);
     CatalogView view = access.refresh(deadline);
     spoken.requireReached(ClusterVersion.of(view));
+    refuseOldReleases();
     // Writing an unchanged row still stops a sign-off that is under way from the last life.
     if (!isKnown()
         || !Objects.equals(rowFor(view), view.get(CatalogTable.NODES, self.getAddress()))) {

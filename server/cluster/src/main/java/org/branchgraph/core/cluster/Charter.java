@@ -13,7 +13,7 @@ import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogMachine;
-import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.OldImports;
 import org.branchgraph.core.catalog.Shard;
@@ -62,12 +62,12 @@ public final class Charter {
   }
 
   void write(Catalog.Update update, long clusterId) {
-    Figure.CLUSTER_ID.set(update, clusterId);
+    CatalogScalar.CLUSTER_ID.set(update, clusterId);
     Upgrades.found(update, nodes);
-    Figure.RETENTION.set(update, rules.getRetentionMillis() * Stamps.MILLISECOND);
+    CatalogScalar.RETENTION.set(update, rules.getRetentionMillis() * Stamps.MILLISECOND);
     OldImports.setSurvey(update, OldImports.Survey.DONE);
 
-    Figure.REMAINS_SINCE.set(update, 1);
+    CatalogScalar.REMAINS_SINCE.set(update, 1);
     update.put(NodeRoster.RULES, "", rules);
     for (NodeRow node : nodes) {
       NodeRoster.put(
@@ -91,7 +91,7 @@ public final class Charter {
         forkShards,
         Keys.firstPosition(1),
         nodes.reversed());
-    Figure.LAST_SHARD_ID.set(update, shards);
+    CatalogScalar.LAST_SHARD_ID.set(update, shards);
     int size = PlacedGroups.wantedMembers(CatalogMachine.GROUP, rules, nodes.size());
     // Far apart, since hosts with neighbouring names are often cut off together.
     List<Member> catalog =

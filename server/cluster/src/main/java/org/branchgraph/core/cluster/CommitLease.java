@@ -16,6 +16,7 @@ import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.runtime.TimeLimits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +29,9 @@ import org.jspecify.annotations.Nullable;
  * has then been revived without it.
  */
 public final class CommitLease implements Presence {
-  public static final long MILLIS = 600_000;
+  public static final long MILLIS = TimeLimits.MILLIS.commitLease();
 
-  private static final long RENEWAL_MILLIS = 60_000;
+  private static final long RENEWAL_MILLIS = TimeLimits.MILLIS.leaseRenewal();
   private static final long ATTEMPT_MILLIS = 2000;
   private static final long RETRY_MILLIS = 5000;
   private static final long POLL_MILLIS = 500;

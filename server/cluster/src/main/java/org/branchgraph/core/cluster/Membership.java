@@ -31,7 +31,7 @@ import org.branchgraph.core.cluster.hosting.ShardSite;
 import org.branchgraph.core.cluster.hosting.Site;
 import org.branchgraph.core.cluster.hosting.SiteReports;
 import org.branchgraph.core.cluster.hosting.SlowLeader;
-import org.branchgraph.core.cluster.placement.Steward;
+import org.branchgraph.core.cluster.placement.PlacementController;
 import org.branchgraph.core.cluster.recovery.Inventories;
 import org.branchgraph.core.cluster.recovery.LeaseStops;
 import org.branchgraph.core.cluster.recovery.LostNodes;
@@ -92,13 +92,13 @@ public final class Membership {
   private final UnsafeRecovery reviver;
   private final LostNodes lostNodes;
   private final Rejoining rejoining;
-  private final Standing standing;
+  private final ServingLease servingLease;
   private final CommitLease lease;
   private final Vitals vitals;
   private final Fitness fitness;
   private final Waits waits;
   private final Duties duties;
-  private final Steward steward;
+  private final PlacementController placementController;
   private final RowCache rows;
   private final Headroom headroom = new Headroom();
   private final Deposits deposits;
@@ -133,8 +133,8 @@ public final class Membership {
     survey = new NodeSurvey(rpc, parts.catalog());
     Inventories inventories = new Inventories(parts, survey, hosting, this::siteOf);
 
-    standing = new Standing(parts, admission::isRetired);
-    rejoining = new Rejoining(parts, self.getDisk(), standing);
+    servingLease = new ServingLease(parts, admission::isRetired);
+    rejoining = new Rejoining(parts, self.getDisk(), servingLease);
     lostNodes =
         new LostNodes(
             rpc,
@@ -147,8 +147,9 @@ public final class Membership {
     reviver = new UnsafeRecovery(parts, inventories, rejoining, lostNodes, leaseStops);
     waits = new Waits(lane, parts.catalog());
     duties = new Duties(lane, parts.catalog());
-    steward = new Steward(lane, parts.catalog().on(lane), parts.clock(), survey);
-    steward.register(duties);
+    placementController =
+        new PlacementController(lane, parts.catalog().on(lane), parts.clock(), survey);
+    placementController.register(duties);
     leaseStops.register(duties);
     RetiredKeys.register(duties, lane, parts.catalog().on(lane));
     new Heartbeat(lane, parts.catalog().on(lane), parts.clock()).register(duties);
@@ -189,7 +190,7 @@ public final class Membership {
             parts.replication()::mayBeOld,
             hosting::born);
 
-    Site site = new ShardSite(rpc, replicas, parts.store(), parts.clock());
+    Site site = new ShardSite(rpc, replicas, router.offered(), parts.store(), parts.clock());
     shardSites.put(rpc, site);
     attend(site);
     return replicas;
@@ -231,8 +232,8 @@ public final class Membership {
     return rejoining;
   }
 
-  public Standing standing() {
-    return standing;
+  public ServingLease servingLease() {
+    return servingLease;
   }
 
   public CommitLease lease() {
@@ -243,8 +244,8 @@ public final class Membership {
     return vitals;
   }
 
-  public Steward steward() {
-    return steward;
+  public PlacementController placementController() {
+    return placementController;
   }
 
   public Duties duties() {
@@ -275,7 +276,7 @@ public final class Membership {
     movers.forEach(Mover::start);
     slowLeaders.values().forEach(SlowLeader::start);
     waits.start();
-    standing.start();
+    servingLease.start();
     vitals.noteSurvey(lane);
     joined = true;
     LOG.info(
@@ -467,7 +468,7 @@ public final class Membership {
     }
     for (SiteReports site :
         reports.subList(reports.size() - self.getShardLanes(), reports.size())) {
-      report.addLanesBusy(site.busy());
+      report.addLanesBusy(site.busy()).addAllOffers(site.offers());
       report.setLanesComputing(report.getLanesComputing() + site.computing());
     }
     if (parts.catalog().on(lane).isInReach()) {

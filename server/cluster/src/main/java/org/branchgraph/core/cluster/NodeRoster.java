@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.log.Member;
@@ -25,7 +25,7 @@ public final class NodeRoster {
   private NodeRoster() {}
 
   public static String clusterId(CatalogView view) {
-    return HexFormat.of().toHexDigits(Figure.CLUSTER_ID.in(view));
+    return HexFormat.of().toHexDigits(CatalogScalar.CLUSTER_ID.in(view));
   }
 
   public static Rules rules(CatalogView view) {

@@ -4,8 +4,8 @@ import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.store.KeyRange;
@@ -26,14 +26,14 @@ public final class ShardIds {
   private int last;
 
   public ShardIds(CatalogView view) {
-    last = (int) Figure.LAST_SHARD_ID.in(view);
+    last = (int) CatalogScalar.LAST_SHARD_ID.in(view);
     end = Math.min((long) last + Stamps.ISSUERS, KeyRange.NODE_GROUP);
     // A stamp that is read from a clock has these bits clear.
     issuers.set(0);
     view.shards().forEach(shard -> issuers.set(Stamps.issuerOf(shard.getId())));
-    view.rows(GroupChanges.TABLE, "")
-        .values()
-        .forEach(change -> issuers.set(Stamps.issuerOf(change.getChild())));
+    view.rows(GroupChanges.TABLE, "").values().stream()
+        .flatMapToInt(GroupChanges::childIds)
+        .forEach(id -> issuers.set(Stamps.issuerOf(id)));
   }
 
   /** Passes over those that the lost members, or a revival that was missed, may have dealt out. */
@@ -42,8 +42,8 @@ public final class ShardIds {
     long last =
         update.shards().stream()
             .mapToLong(Shard::getId)
-            .reduce(Figure.LAST_SHARD_ID.in(update), Math::max);
-    Figure.LAST_SHARD_ID.set(update, last + skipped);
+            .reduce(CatalogScalar.LAST_SHARD_ID.in(update), Math::max);
+    CatalogScalar.LAST_SHARD_ID.set(update, last + skipped);
   }
 
   /** 0 if the cluster has as many shards as it can have. */

@@ -12,8 +12,10 @@ import org.branchgraph.api.UpgradeResult;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogScalar;
+import org.branchgraph.core.catalog.CatalogTable;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClusterVersion;
-import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Revoked;
 import org.branchgraph.core.cluster.status.Census;
@@ -43,13 +45,23 @@ public record Upgrades(Catalog catalog, Clock clock, Router router, Membership m
     int version = founders.stream().mapToInt(Upgrades::newestOf).min().orElseThrow();
     setVersion(update, version);
     if (version > 1) {
-      Figure.VERSION_LOGGED.set(update, version);
+      CatalogScalar.VERSION_LOGGED.set(update, version);
     }
   }
 
   /** A node that has not started since there are versions is taken to have the first. */
   public static int newestOf(NodeRow node) {
     return Math.max(1, node.getNewestVersion());
+  }
+
+  /** One that last ran this release may have gone back unheard, unless the version forbids that. */
+  public static boolean mayRunRelease041(CatalogView catalog, String address) {
+    if (ClusterVersion.isInForce(ClusterVersion.SINCE_0_5_0, catalog)) {
+      return false;
+    }
+    NodeRow node = catalog.get(CatalogTable.NODES, address);
+    int newest = node == null ? 1 : newestOf(node);
+    return newest < ClusterVersion.SINCE_0_5_0 || newest >= ClusterVersion.SINCE_0_7_0;
   }
 
   private static void setVersion(Catalog.Update update, int version) {
@@ -84,7 +96,7 @@ public record Upgrades(Catalog catalog, Clock clock, Router router, Membership m
     Revoked.guardAgainst(update, caller.token());
     if (version >= ClusterVersion.SINCE_0_5_0) {
       long known = ClusterVersion.marksSince(update);
-      Figure.MARKS_SINCE.set(update, known == 0 ? clock.now() : known);
+      CatalogScalar.MARKS_SINCE.set(update, known == 0 ? clock.now() : known);
     }
     setVersion(update, version);
     return version;
@@ -105,9 +117,9 @@ public record Upgrades(Catalog catalog, Clock clock, Router router, Membership m
   private void tellShards(Deadline deadline) {
     int version = ClusterVersion.of(catalog.view());
     AdminCommand entry = AdminCommand.newBuilder().setVersion(version).build();
-    if (version > Math.max(1, Figure.VERSION_LOGGED.in(catalog.view()))) {
+    if (version > Math.max(1, CatalogScalar.VERSION_LOGGED.in(catalog.view()))) {
       new AllShards(catalog, router).tell(entry, deadline);
-      catalog.change(deadline, update -> Figure.VERSION_LOGGED.set(update, version));
+      catalog.change(deadline, update -> CatalogScalar.VERSION_LOGGED.set(update, version));
     }
   }
 }

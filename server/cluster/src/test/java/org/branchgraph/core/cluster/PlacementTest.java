@@ -17,7 +17,7 @@ import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.placement.Cooldowns;
 import org.branchgraph.core.cluster.placement.Plan;
-import org.branchgraph.core.cluster.placement.Seat;
+import org.branchgraph.core.cluster.placement.PlannedNodeLoad;
 import org.branchgraph.core.cluster.placement.SplitPoints;
 import org.branchgraph.core.cluster.status.Census;
 import org.branchgraph.core.log.Member;
@@ -92,7 +92,7 @@ class PlacementTest {
         all.stream()
             .filter(each -> !NodeRoster.row(view, each.getAddress()).getHost().equals(host))
             .toList();
-    Function<List<NodeReport>, Seat> target =
+    Function<List<NodeReport>, PlannedNodeLoad> target =
         reports -> {
           Census census = new Census(view, reports);
           return new Plan(census, new Cooldowns())

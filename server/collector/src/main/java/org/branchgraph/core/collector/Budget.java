@@ -16,8 +16,8 @@ record Budget(long markBytes, long sweepBytes) {
   private static final int BYTES_PER_NAME = 250;
   private static final int NAMES_MIN = 1000;
 
-  /** Enough that each of thousands of shards is asked for dozens at a time. */
-  private static final int NAMES_MAX = 200_000;
+  /** Enough that each of thousands of shards is asked for a hundred at a time. */
+  private static final int NAMES_MAX = 500_000;
 
   /** For sorting a lot of suspects. The coordinator may hold a full share of the mark beside it. */
   long listBytes() {
@@ -26,7 +26,7 @@ record Budget(long markBytes, long sweepBytes) {
 
   /** How many suspects' ids a sweep may look up at a time. */
   int namesAtOnce() {
-    return Math.clamp(sweepBytes / 8 / BYTES_PER_NAME, NAMES_MIN, NAMES_MAX);
+    return Math.clamp(sweepBytes / 3 / BYTES_PER_NAME, NAMES_MIN, NAMES_MAX);
   }
 
   /** For what its shards keep from one mark to the next. */

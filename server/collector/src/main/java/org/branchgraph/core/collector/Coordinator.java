@@ -11,12 +11,12 @@ import org.branchgraph.api.GetCollectionRequest;
 import org.branchgraph.api.Pass;
 import org.branchgraph.api.RunPassRequest;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.collector.fence.Fences;
 import org.branchgraph.core.collector.mark.AllClear;
-import org.branchgraph.core.collector.prune.Burials;
+import org.branchgraph.core.collector.prune.DeletedBranchEraser;
 import org.branchgraph.core.collector.prune.Horizons;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
@@ -214,9 +214,9 @@ final class Coordinator {
 
   private void buryIfDue() {
     long horizon = catalog.view().horizon();
-    long purges = Figure.PURGES.in(catalog.view());
+    long purges = CatalogScalar.PURGES.in(catalog.view());
     if (horizon > buriedAtHorizon || purges > buriedAtPurges) {
-      new Burials(catalog, clock, router).run();
+      new DeletedBranchEraser(catalog, clock, router).run();
       buriedAtHorizon = horizon;
       buriedAtPurges = purges;
     }

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.branchgraph.api.Descent;
 import org.branchgraph.api.Edit;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.OldImports;
@@ -90,7 +91,7 @@ final class ImportMigration {
   }
 
   private static Stream<Branch> writable(CatalogView catalog) {
-    return catalog.branches().filter(branch -> branch.getDeletedAt() == 0 && !branch.getMirror());
+    return catalog.branches().filter(branch -> BranchStatus.of(branch).isWritable());
   }
 
   /** The branches that live or can come back, and their ancestors. */
@@ -98,7 +99,7 @@ final class ImportMigration {
     Map<Integer, Branch> found = new TreeMap<>();
     for (Branch leaf : catalog.branches().toList()) {
       Branch each =
-          leaf.getDeletedAt() == 0 || leaf.getDeletedAt() >= catalog.horizon() ? leaf : null;
+          BranchStatus.of(leaf).isLive() || leaf.getDeletedAt() >= catalog.horizon() ? leaf : null;
       while (each != null && found.put(each.getId(), each) == null) {
         each = catalog.branch(each.getParent());
       }
@@ -157,7 +158,7 @@ final class ImportMigration {
       return copied ? OldImports.NOT_YET : 0;
     }
     // In a branch that an upgrade has been through, a missing mark is a release.
-    long never = copied || branch.getDeletedAt() != 0 ? OldImports.NOT_YET : 0;
+    long never = copied || BranchStatus.of(branch).isDeleted() ? OldImports.NOT_YET : 0;
     List<Long> marks = new ArrayList<>();
     Span mark = Spans.of(Keys.kept(Keys.link(link.getKey()).getTarget()));
     reading.history(layer, 0, List.of(mark), (version, index) -> marks.add(version.getStamp()));

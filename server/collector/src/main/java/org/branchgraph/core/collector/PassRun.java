@@ -8,17 +8,17 @@ import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.Collectors;
 import org.branchgraph.api.Pass;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Figure;
-import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.collector.fence.Fences;
 import org.branchgraph.core.collector.mark.AllClear;
@@ -154,11 +154,7 @@ final class PassRun {
           now.getWorkers(),
           now.getCollected(),
           now.getDeferred(),
-          now.getStepsList().stream()
-              .map(
-                  step ->
-                      String.format(Locale.ROOT, "%s %.1f s", step.getName(), step.getSeconds()))
-              .collect(Collectors.joining(", ")),
+          times.describe(),
           now.getProblem().isEmpty() ? "" : "; " + now.getProblem());
     }
   }
@@ -230,9 +226,10 @@ final class PassRun {
     oldestSnapshot = clock.now();
     times.run(Step.PREPARE, () -> ImportMigration.run(catalog, views, reader, transactions));
 
-    if (Figure.REMAINS_SINCE.in(catalogView) == 0) {
+    if (CatalogScalar.REMAINS_SINCE.in(catalogView) == 0) {
       catalog.change(
-          lane.deadline(CALL_MILLIS), update -> Figure.REMAINS_SINCE.set(update, clock.now()));
+          lane.deadline(CALL_MILLIS),
+          update -> CatalogScalar.REMAINS_SINCE.set(update, clock.now()));
     }
     long old = ages.ago(catalogView.retention());
     if (isDryRun()) {
@@ -255,7 +252,7 @@ final class PassRun {
     markAndVisit(byRetention(old), pass, (branch, advice) -> run.list(branch, advice, true));
     BiConsumer<Branch, Advice> notYetDue = (branch, advice) -> run.list(branch, advice, false);
     Branch main = requireNonNull(catalog.branchNamed(Charter.MAIN));
-    long now = Math.max(latestStamp(main), clock.now());
+    long now = Math.max(views.latest(main, lane.deadline(CALL_MILLIS)).stamp(), clock.now());
     markAndVisit(MarkPlan.newBuilder().setOld(now), Pass.newBuilder(), notYetDue);
     if (catalog.branches().count() > 1) {
       markAndVisit(
@@ -358,40 +355,37 @@ final class PassRun {
     if (Youth.isAllYoung(catalog.view(), branch, old)) {
       return;
     }
-    long before = latestStamp(branch);
+    BranchAccess access = new BranchAccess(rpc, catalog, views, reader, heap, transactions, branch);
+    // Nothing goes before a fence, so the stamp of the first also serves the report.
+    AtomicLong before = new AtomicLong();
     LongUnaryOperator fence =
-        stamp -> times.get(Step.FENCE, () -> fence(branch, stamp, advice.seedCount()));
+        flaggedAt -> {
+          long latest = access.latest(times).stamp();
+          before.compareAndSet(0, latest);
+          long stamp = Longs.max(flaggedAt, latest + 1, clock.now());
+          return times.get(Step.FENCE, () -> fence(branch, stamp, advice.seedCount()));
+        };
     new Sweep(
-            new BranchAccess(rpc, catalog, views, reader, heap, transactions, branch),
+            access,
             clock,
             old,
             advice,
             fence,
-            ids -> removals.add(branch, before, ids),
+            ids -> removals.add(branch, before.get(), ids),
             terms)
         .run();
   }
 
-  private long latestStamp(Branch branch) {
-    return views.latest(branch, lane.deadline(CALL_MILLIS)).stamp();
-  }
-
   private @Nullable Branch liveBranch(int id) {
     Branch branch = catalog.view().branch(id);
-    return branch == null
-            || branch.getDeletedAt() != 0
-            || branch.getMirror()
-            || Quarantine.covers(branch)
-        ? null
-        : branch;
+    return branch == null || !BranchStatus.of(branch).isSwept() ? null : branch;
   }
 
   /**
    * A transaction that is open when garbage goes can no longer read it. So all are waited for, but
    * not without end, since they may overlap one another for ever.
    */
-  private long fence(Branch branch, long flaggedAt, int suspects) {
-    long now = Longs.max(flaggedAt, latestStamp(branch) + 1, clock.now());
+  private long fence(Branch branch, long now, int suspects) {
     long worth = Math.clamp(suspects / SUSPECTS_PER_FENCE_MILLI, FENCE_MILLIS, FENCE_MILLIS_MAX);
     long patience = fenceMillis < FENCE_MILLIS_IN_ALL ? worth : 0;
     long overdue = Ages.now(catalog, clock).ago(Math.max(WAIT_MIN, catalog.view().retention()));

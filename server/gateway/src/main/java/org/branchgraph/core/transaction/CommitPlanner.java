@@ -19,8 +19,8 @@ import org.branchgraph.core.transaction.commit.Committer;
 import org.branchgraph.core.transaction.plan.Checks;
 import org.branchgraph.core.transaction.plan.PropOperations;
 import org.branchgraph.core.transaction.plan.RecordSource;
+import org.branchgraph.core.transaction.plan.RequestBudget;
 import org.branchgraph.core.transaction.plan.Weights;
-import org.branchgraph.core.transaction.plan.Work;
 import org.branchgraph.core.transaction.plan.WritePlan;
 import org.branchgraph.core.transaction.plan.WriteSet;
 import org.branchgraph.core.transaction.snapshot.Snapshot;
@@ -47,7 +47,7 @@ final class CommitPlanner implements AutoCloseable {
   private final BranchReader layers;
   private final Snapshot snapshot;
   private final List<WritePlan.Step> steps;
-  private final Work work;
+  private final RequestBudget requestBudget;
   private @Nullable LargeDelete largeDelete;
   private int largeDeletes;
   private boolean sent;
@@ -58,13 +58,13 @@ final class CommitPlanner implements AutoCloseable {
       BranchReader layers,
       Snapshot snapshot,
       List<WritePlan.Step> steps,
-      Work work) {
+      RequestBudget requestBudget) {
     this.transactions = transactions;
     this.snapshots = snapshots;
     this.layers = layers;
     this.snapshot = snapshot;
     this.steps = steps;
-    this.work = work;
+    this.requestBudget = requestBudget;
   }
 
   boolean hasSent() {
@@ -77,17 +77,19 @@ final class CommitPlanner implements AutoCloseable {
    * @param shell the request without what it reads, checks and writes
    */
   long run(CommitRequest shell, Caller author, Consumer<CatalogView> precondition) {
-    return transactions.committer(work.deadline()).commit(new Plans(shell, precondition), author);
+    return transactions
+        .committer(requestBudget.deadline())
+        .commit(new Plans(shell, precondition), author);
   }
 
   /** Those of one call. */
   private final class Plans implements CommitSource {
     private final CommitRequest shell;
     private final Consumer<CatalogView> precondition;
-    private final Deadline deadline = work.deadline();
+    private final Deadline deadline = requestBudget.deadline();
     private final Account account = deadline.account();
     private final long usedBefore = account.used();
-    private Basis basis;
+    private EditReadSet editReads;
     private int retries;
     private boolean nearLimit;
     private boolean planned;
@@ -95,13 +97,13 @@ final class CommitPlanner implements AutoCloseable {
     Plans(CommitRequest shell, Consumer<CatalogView> precondition) {
       this.shell = shell;
       this.precondition = precondition;
-      basis = basisFor(shell, 0);
+      editReads = basisFor(shell, 0);
     }
 
     @Override
     public CommitRequest.@Nullable Builder nextRequest() {
       account.giveBack(drawn());
-      CommitRequest.Builder request = plan(shell, basis, retries > 0, nearLimit);
+      CommitRequest.Builder request = plan(shell, editReads, retries > 0, nearLimit);
       if (request == null) {
         account.giveBack(drawn());
         account.resign();
@@ -136,7 +138,7 @@ final class CommitPlanner implements AutoCloseable {
         requireOutdatedBasis(failure);
       }
       planned = false;
-      basis = basisFor(shell, ++retries);
+      editReads = basisFor(shell, ++retries);
     }
 
     /**
@@ -146,7 +148,7 @@ final class CommitPlanner implements AutoCloseable {
       // Nothing holds the horizon for the basis, so a slow commit can outlast a short retention.
       boolean basisOutdated =
           failure.kind() == Failure.Kind.CONFLICT || failure.kind() == Failure.Kind.EXPIRED;
-      if (basisOutdated ? basis.isUnread() : planned) {
+      if (basisOutdated ? editReads.isUnread() : planned) {
         throw failure;
       }
       // An edit that failed because of a stale read deserves another run, not an error.
@@ -165,10 +167,10 @@ final class CommitPlanner implements AutoCloseable {
     return UNAVAILABLE.because("other commits kept changing these entities; try again");
   }
 
-  private Basis basisFor(CommitRequest shell, int retries) {
-    return new Basis(
+  private EditReadSet basisFor(CommitRequest shell, int retries) {
+    return new EditReadSet(
         layers,
-        work,
+        requestBudget,
         () -> {
           Claim queued = shell.getClaim().toBuilder().setRetries(retries).build();
           // A try that fails would cost strong reads their leases.
@@ -181,16 +183,16 @@ final class CommitPlanner implements AutoCloseable {
 
   /** Null while a large delete is being staged. */
   private CommitRequest.@Nullable Builder plan(
-      CommitRequest shell, Basis basis, boolean isRetry, boolean nearLimit) {
-    WritePlan plan = WritePlan.binding(basis, work);
+      CommitRequest shell, EditReadSet editReads, boolean isRetry, boolean nearLimit) {
+    WritePlan plan = WritePlan.binding(editReads, requestBudget);
     if (PropOperations.areAmong(steps)) {
-      plan.delegateTo(new PropOperations(steps, !nearLimit, work));
+      plan.delegateTo(new PropOperations(steps, !nearLimit, requestBudget));
     }
     if (isRetry) {
       plan.dependOnLittle(steps);
     }
     plan.add(steps);
-    CommitRequest.Builder request = request(shell, plan, basis, nearLimit);
+    CommitRequest.Builder request = request(shell, plan, editReads, nearLimit);
     if (!plan.writes().hasCleared()) {
       return request;
     }
@@ -199,17 +201,18 @@ final class CommitPlanner implements AutoCloseable {
   }
 
   private CommitRequest.Builder request(
-      CommitRequest shell, WritePlan plan, Basis basis, boolean nearLimit) {
-    RecordSource inherited = spans -> layers.inherited(spans, 0, false, work.deadline()).await();
+      CommitRequest shell, WritePlan plan, EditReadSet editReads, boolean nearLimit) {
+    RecordSource inherited =
+        spans -> layers.inherited(spans, 0, false, requestBudget.deadline()).await();
     CommitRequest.Builder request = shell.toBuilder();
     // First, since it may read and write.
-    Checks.add(request, plan, layers, inherited, nearLimit, work);
+    Checks.add(request, plan, layers, inherited, nearLimit, requestBudget);
     plan.addTo(
         request,
         inherited,
         ClusterVersion.isInForce(ClusterVersion.SINCE_0_6_0, layers.catalog().view()));
-    request.setAfter(Longs.max(shell.getAfter(), snapshot.stamp(), basis.stamp()));
-    basis.addTo(request);
+    request.setAfter(Longs.max(shell.getAfter(), snapshot.stamp(), editReads.stamp()));
+    editReads.addTo(request);
     if (snapshot instanceof StrongSnapshot strong && strong.stamp() != 0) {
       strong.addTo(request);
     }

@@ -10,8 +10,8 @@ import org.branchgraph.api.Inheritance;
 import org.branchgraph.api.ReadFrame;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchRef;
+import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.graph.Condemned;
 import org.branchgraph.core.graph.FrameWriter;
 import org.branchgraph.core.graph.Keys;
@@ -46,7 +46,7 @@ public record ForkChanges(Frame dropped, List<ByteString> entities, Page links) 
         .setParent(parent.getId())
         .setGeneration(BranchRef.of(parent).generation())
         .setStamp(fork.getForkedAt())
-        .setRevivals(Figure.REVIVALS.in(catalog))
+        .setRevivals(CatalogScalar.REVIVALS.in(catalog))
         .setNow(now)
         .setTrustedFrom(now - uptimeMillis * Stamps.MILLISECOND)
         .build();

@@ -22,11 +22,11 @@ import org.branchgraph.core.transaction.session.Referrals;
 import org.branchgraph.core.transaction.session.Sessions;
 import org.branchgraph.core.transaction.session.TimeChecks;
 import org.branchgraph.core.transaction.snapshot.Fallbacks;
-import org.branchgraph.core.transaction.snapshot.Habits;
 import org.branchgraph.core.transaction.snapshot.LeaderClocks;
 import org.branchgraph.core.transaction.snapshot.RollCall;
 import org.branchgraph.core.transaction.snapshot.SnapshotFactory;
 import org.branchgraph.core.transaction.snapshot.SnapshotFloor;
+import org.branchgraph.core.transaction.snapshot.WriteIntentPredictor;
 import org.branchgraph.core.view.InheritedCache;
 import org.branchgraph.core.view.Liveness;
 import org.branchgraph.core.view.MirrorChecks;
@@ -85,7 +85,7 @@ public final class Gateway {
                 fallbacks,
                 new RollCall(fallbacks, clock),
                 new LeaderClocks(router, witnesses),
-                new Habits()),
+                new WriteIntentPredictor()),
             new Committer.Factory(
                 router,
                 clock,

@@ -3,7 +3,7 @@ package org.branchgraph.core.transaction;
 import java.util.List;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.transaction.plan.RecordSource;
-import org.branchgraph.core.transaction.plan.Work;
+import org.branchgraph.core.transaction.plan.RequestBudget;
 import org.branchgraph.core.transaction.plan.WritePlan;
 import org.branchgraph.core.transaction.plan.WriteSet;
 import org.branchgraph.core.transaction.snapshot.Snapshot;
@@ -24,7 +24,7 @@ final class Preview implements AutoCloseable {
   /** The snapshot's stamp when an edit last read from it; 0 if none has. */
   private long readAt;
 
-  Preview(Snapshot snapshot, RecordSource source, Work work, Account memory) {
+  Preview(Snapshot snapshot, RecordSource source, RequestBudget requestBudget, Account memory) {
     this.snapshot = snapshot;
     this.memory = memory;
     RecordSource noting =
@@ -32,7 +32,7 @@ final class Preview implements AutoCloseable {
           readAt = snapshot.stamp();
           return source.read(spans);
         };
-    plan = WritePlan.preview(RecordSource.paidBy(work, noting), work, memory);
+    plan = WritePlan.preview(RecordSource.paidBy(requestBudget, noting), requestBudget, memory);
   }
 
   boolean isOutdated() {

@@ -35,11 +35,11 @@ import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.index.PropSearch;
 import org.branchgraph.core.transaction.commit.CommitTerms;
 import org.branchgraph.core.transaction.commit.Committer;
+import org.branchgraph.core.transaction.plan.RecordSource;
+import org.branchgraph.core.transaction.plan.RequestBudget;
 import org.branchgraph.core.transaction.plan.Weights;
-import org.branchgraph.core.transaction.plan.Work;
 import org.branchgraph.core.transaction.plan.WritePlan;
 import org.branchgraph.core.transaction.plan.WriteSet;
-import org.branchgraph.core.transaction.read.BatchReader;
 import org.branchgraph.core.transaction.snapshot.FixedSnapshot;
 import org.branchgraph.core.transaction.snapshot.Snapshot;
 import org.branchgraph.core.transaction.snapshot.SnapshotFactory;
@@ -76,7 +76,7 @@ public final class Transaction extends Bag.Member {
   private boolean checksId;
   private final Snapshot snapshot;
   private final List<WritePlan.Step> steps = new ArrayList<>(2);
-  private @Nullable Rescues rescues;
+  private @Nullable CollectorReadBarrier readBarrier;
 
   private @Nullable Preview preview;
   private @Nullable Overlay overlay;
@@ -88,7 +88,7 @@ public final class Transaction extends Bag.Member {
   private String message;
   private long mirrorAgeMillis;
   private long ownLastAtCommit;
-  private final Work work;
+  private final RequestBudget requestBudget;
 
   /** Pays for what outlasts a request. */
   private Account lasting = Account.UNMETERED;
@@ -106,7 +106,7 @@ public final class Transaction extends Bag.Member {
     this.begin = begin;
     message = Limits.checkMessage(begin.getMessage());
     this.kind = kind;
-    work = new Work(deadline);
+    requestBudget = new RequestBudget(deadline);
     beganAt = kind == Kind.READER && !begin.getStrong() ? 0 : snapshots.clock().now();
     returnsBefore = transactions.returns();
     snapshot = openSnapshot(layers.branch());
@@ -197,7 +197,7 @@ public final class Transaction extends Bag.Member {
       dropPreview();
     }
     if (preview == null) {
-      preview = new Preview(snapshot, this::readAtSnapshot, work, lasting.forRequest());
+      preview = new Preview(snapshot, this::readAtSnapshot, requestBudget, lasting.forRequest());
     }
     return preview;
   }
@@ -248,11 +248,11 @@ public final class Transaction extends Bag.Member {
     return begin.getStrong();
   }
 
-  public Rescues rescues() {
-    if (rescues == null) {
-      rescues = new Rescues(transactions, this);
+  public CollectorReadBarrier readBarrier() {
+    if (readBarrier == null) {
+      readBarrier = new CollectorReadBarrier(transactions, this);
     }
-    return rescues;
+    return readBarrier;
   }
 
   public void edit(Edit edit) {
@@ -294,13 +294,13 @@ public final class Transaction extends Bag.Member {
     } else if (!holdsWhatItReads() && kind != Kind.SYSTEM) {
       throw UNAVAILABLE.because(
           "this transaction read while its node was cut off, so it cannot write; run it again");
-    } else if (rescues != null) {
-      rescues.requireUsable(steps);
+    } else if (readBarrier != null) {
+      readBarrier.requireUsable(steps);
     }
     Quarantine.requireInUse(layers.branch());
     dropPreview();
     if (commits == null) {
-      commits = new CommitPlanner(transactions, snapshots, layers, snapshot, steps, work);
+      commits = new CommitPlanner(transactions, snapshots, layers, snapshot, steps, requestBudget);
     }
     CommitRequest.Builder shell =
         CommitRequest.newBuilder()
@@ -457,7 +457,7 @@ public final class Transaction extends Bag.Member {
     }
     return steps.size() > editsMax
         ? null
-        : steps.stream().flatMap(Rescues::namedBy).distinct().toList();
+        : steps.stream().flatMap(CollectorReadBarrier::namedBy).distinct().toList();
   }
 
   /** Whether its edits leave all entities and links in place. */
@@ -484,7 +484,8 @@ public final class Transaction extends Bag.Member {
         operands.add(Spans.of(Keys.prop(edit.getAdd().getId(), prop)));
       }
     }
-    Iterables.partition(operands, BatchReader.SPANS_MAX).forEach(some -> read(some, 0, false));
+    Iterables.partition(operands, RecordSource.SPANS_PER_READ)
+        .forEach(some -> read(some, 0, false));
     return steps.isEmpty()
         ? overlay == null ? Pages.EMPTY : overlay.live()
         : preview().writesOf(steps).over(Spans.all(), Pages.EMPTY, stepsSeen);
@@ -537,15 +538,15 @@ public final class Transaction extends Bag.Member {
   }
 
   public Deadline deadline() {
-    return work.deadline();
+    return requestBudget.deadline();
   }
 
   public void setDeadline(Deadline next) {
-    work.setDeadline(next);
+    requestBudget.setDeadline(next);
   }
 
-  public Work work() {
-    return work;
+  public RequestBudget requestBudget() {
+    return requestBudget;
   }
 
   public void keepOn(Account account) {
@@ -565,7 +566,7 @@ public final class Transaction extends Bag.Member {
     if (kind != Kind.WRITER || snapshot instanceof FixedSnapshot) {
       return Long.MAX_VALUE;
     }
-    return snapshot.isBehindFence() || (rescues != null && !rescues.holdsAllItRead())
+    return snapshot.isBehindFence() || (readBarrier != null && !readBarrier.holdsAllItRead())
         ? 0
         : oldestStamp();
   }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.branchgraph.api.Begin;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.api.Inheritance;
@@ -142,7 +143,12 @@ public final class Transactions {
    * the collector's. It yields its locks to any other transaction. Returns the commit's stamp.
    */
   public long commitIfUnchanged(
-      int branch, long since, List<Span> spans, List<Version> writes, Deadline deadline) {
+      int branch,
+      long since,
+      List<Span> spans,
+      List<Version> writes,
+      Deadline deadline,
+      IntConsumer tries) {
     CommitRequest.Builder request =
         CommitRequest.newBuilder()
             .setLayer(branch)
@@ -154,7 +160,12 @@ public final class Transactions {
                     .setSince(since)
                     .addAllSpans(Span.toMessages(spans))
                     .setCollector(true));
-    return committer(deadline).commit(Writes.pack(writes, request));
+    Committer committer = committer(deadline);
+    try {
+      return committer.commit(Writes.pack(writes, request));
+    } finally {
+      tries.accept(committer.tries());
+    }
   }
 
   /**

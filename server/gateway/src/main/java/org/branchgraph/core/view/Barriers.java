@@ -49,12 +49,18 @@ final class Barriers {
   /** Only for branches on several shards, where concurrent callers save much by sharing. */
   private final Map<Kind, Batcher<Deadline, Long>> shared = new HashMap<>();
 
+  private long allTries;
+
   Barriers(Router router, Catalog catalog, Clock clock) {
     this.router = router;
     this.catalog = catalog;
     this.clock = clock;
     lane = router.lane();
     bundles = new Bundles(router);
+  }
+
+  long tries() {
+    return allTries;
   }
 
   long pass(Branch branch, boolean forFork, Deadline deadline) {
@@ -85,6 +91,7 @@ final class Barriers {
     // Among thousands of shards some leader changes during every try, so each is proven only once.
     Set<Span> proven = new HashSet<>();
     for (int tries = 0; ; tries++) {
+      allTries++;
       boolean askingAll = proven.isEmpty();
       Map<Span, ReplicaStatus> before =
           onShards(

@@ -27,6 +27,7 @@ import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.ReplyRoom;
+import org.branchgraph.core.runtime.TimeLimits;
 import org.branchgraph.core.shard.Contention;
 import org.branchgraph.core.shard.Freshness;
 import org.branchgraph.core.shard.GetRequest;
@@ -59,8 +60,7 @@ public final class LayerReader {
     LayerPagesMessage ask(int shard, List<Span> spans, int room);
   }
 
-  /** Pruning waits longer for any node. */
-  private static final long TRUSTED_CATALOG_MILLIS = 120_000;
+  private static final long TRUSTED_CATALOG_MILLIS = TimeLimits.MILLIS.trustedCatalog();
 
   private final Router router;
   private final Catalog catalog;

@@ -16,6 +16,7 @@ import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchRef;
+import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NoBranch;
@@ -76,10 +77,10 @@ public final class Views {
   /** The branch, if it lives. Asks the catalog only if this node's copy says that it does not. */
   public Branch branch(BranchRef ref, Deadline deadline) {
     Branch branch = ref.in(catalog.view());
-    if (branch == null || branch.getDeletedAt() != 0) {
+    if (branch == null || BranchStatus.of(branch).isDeleted()) {
       branch = ref.in(catalog.refresh(deadline));
     }
-    if (branch == null || branch.getDeletedAt() != 0) {
+    if (branch == null || BranchStatus.of(branch).isDeleted()) {
       String name = branch == null ? "the branch" : "branch '" + branch.getName() + "'";
       throw NOT_FOUND.because(name + " has been deleted");
     }
@@ -138,7 +139,7 @@ public final class Views {
       catalog.refreshIfReachable(deadline.within(QUARANTINE_REFRESH_MILLIS));
       // One that a rebase has replaced is deleted, and read all the same.
       Branch current =
-          branch.getDeletedAt() == 0
+          BranchStatus.of(branch).isLive()
               ? branch(BranchRef.of(branch), deadline)
               : BranchRef.of(branch).in(catalog.view());
       Quarantine.requireWhole(Objects.requireNonNullElse(current, row), stamp);
@@ -174,6 +175,11 @@ public final class Views {
     }
     clock.requireAgreed();
     return View.of(catalog.view(), branch, barriers.pass(branch, false, deadline));
+  }
+
+  /** How many tries all of this lane's barriers have taken. */
+  public long barrierTries() {
+    return barriers.tries();
   }
 
   /** At or above every commit acknowledged before this call. Later ones may still fall below it. */

@@ -19,12 +19,11 @@ import org.branchgraph.core.catalog.BranchLabels;
 import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.ClientChange;
-import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Quarantine;
+import org.branchgraph.core.catalog.ReadableStamps;
 import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.Receipt;
-import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Messages;
 import org.branchgraph.core.graph.Span;
@@ -81,10 +80,7 @@ public record Forks(Catalog catalog, Clock clock, Router router, Views views, Vi
             .addNames("")
             .build();
     Branch.Builder draft =
-        Branch.newBuilder()
-            .addAllWriters(old.getWritersList())
-            .setForkPointIsOwn(
-                at == 0 && ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view()));
+        Branch.newBuilder().addAllWriters(old.getWritersList()).setForkPointIsOwn(at == 0);
     ClientChange.Body fork = prepare(caller, request, draft, deadline);
     return update -> fork.apply(update).getBranches(0);
   }
@@ -212,7 +208,7 @@ public record Forks(Catalog catalog, Clock clock, Router router, Views views, Vi
   private Receipt.Builder add(
       Catalog.Update update, Branch fork, List<String> names, int conflicts) {
     List<Integer> ids =
-        new Packing(update, router.lane().random(), clock.now())
+        new Packing(update, router.rpc(), clock.now())
             .choose(fork.getParent(), names.size(), conflicts);
     for (int i = 0; i < ids.size(); i++) {
       BranchNames.requireFree(update, names.get(i));
@@ -241,7 +237,7 @@ public record Forks(Catalog catalog, Clock clock, Router router, Views views, Vi
     boolean kept =
         branch.getMirror()
             ? branch.getPublishedList().stream().anyMatch(each -> each.getStamp() == stamp)
-            : Retention.spares(update, branch, stamp)
+            : ReadableStamps.isSpared(update, branch, stamp)
                 || Rebases.showsForkPoint(update, branch, stamp);
     if (!kept && stamp != branch.getForkedAt()) {
       throw EXPIRED.because("stamp " + stamp + " is past retention; choose a later one");

@@ -10,6 +10,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ChangeReceipts;
@@ -77,14 +78,16 @@ public final class Janitor {
         });
     for (Branch seen : due) {
       Branch after = catalog.view().branch(seen.getId());
-      if (after != null && after.getDeletedAt() != 0) {
+      if (after != null && BranchStatus.of(after).isDeleted()) {
         LOG.info("Deleted branch '{}', whose time to live was over", seen.getName());
       }
     }
   }
 
   private static boolean isDue(Branch branch, Ages ages, long now) {
-    return branch.getDeletedAt() == 0 && branch.getExpiresAt() != 0 && ages.expiry(branch) <= now;
+    return BranchStatus.of(branch).isLive()
+        && branch.getExpiresAt() != 0
+        && ages.expiry(branch) <= now;
   }
 
   private void tellShards() {

@@ -10,12 +10,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.net.Rpc;
 
 /** Chooses the ids of new branches, and with them the shards that they start on. */
 public final class Layers {
@@ -48,32 +53,76 @@ public final class Layers {
 
   private Layers() {}
 
-  /** An unused id, for a branch with this parent, or with none if that is 0. */
-  public static int choose(Catalog.Update update, RandomGenerator random, int parent) {
-    return choose(update, random, parent, 1).getFirst();
+  /** Unused ids for layers without a parent, which this node is about to write. */
+  public static List<Integer> choose(Catalog.Update update, Rpc rpc, int count) {
+    return choose(update, rpc, count, "");
   }
 
+  /**
+   * The same, on the shards that a node usually leads, or else holds, if any of those has room.
+   *
+   * @param preferredNode its client address; empty for none
+   */
   public static List<Integer> choose(
-      Catalog.Update update, RandomGenerator random, int parent, int count) {
+      Catalog.Update update, Rpc rpc, int count, String preferredNode) {
+    CatalogView view = update.unguarded();
+    Predicate<Shard> avoided = lostShards(view, rpc);
+    if (!preferredNode.isEmpty()) {
+      Predicate<Member> isIt = each -> preferredNode.equals(view.clientAddress(each.getNode()));
+      avoided = narrow(view, count, avoided, it -> it.getMembersList().stream().anyMatch(isIt));
+      avoided = narrow(view, count, avoided, it -> isIt.test(it.getMembers(0)));
+    }
     Set<Integer> ids = new LinkedHashSet<>();
-    deal(update, random, parent, count, ids);
+    deal(update, rpc.lane().random(), 0, count, ids, avoided);
     return List.copyOf(ids);
+  }
+
+  /** Avoids also the shards that are not wanted, unless that leaves no room. */
+  private static Predicate<Shard> narrow(
+      CatalogView view, int count, Predicate<Shard> avoided, Predicate<Shard> wanted) {
+    Predicate<Shard> left = wanted.and(avoided.negate());
+    return firstRooms(view, view.shards().stream().filter(left), count).isEmpty()
+        ? avoided
+        : left.negate();
+  }
+
+  /**
+   * Those whose majority is absent or out of this node's reach. New layers avoid them, or a lost
+   * shard would hold up work on unrelated branches.
+   */
+  public static Predicate<Shard> lostShards(CatalogView view, Rpc rpc) {
+    Predicate<String> isUp =
+        node ->
+            rpc.reaches(node)
+                && !(view.get(CatalogTable.NODES, node) instanceof NodeRow row && row.getAbsent());
+    return shard ->
+        2 * shard.getMembersList().stream().map(Member::getNode).filter(isUp).count()
+            <= shard.getMembersCount();
   }
 
   /**
    * Adds ids until there are so many. Many are dealt out evenly. A single one stays with its
    * parent, so a chain is read in one place.
+   *
+   * @param avoided these shards get ids only if no other has room
    */
   public static void deal(
-      Catalog.Update update, RandomGenerator random, int parent, int count, Set<Integer> ids) {
+      Catalog.Update update,
+      RandomGenerator random,
+      int parent,
+      int count,
+      Set<Integer> ids,
+      Predicate<Shard> avoided) {
     if (ids.size() == count) {
       return;
     }
     CatalogView view = update.unguarded();
-    List<Room> rooms = emptiestOfSome(view, random, count);
+    List<Room> rooms = emptiestOfSome(view, random, count, avoided);
     if (count == 1 && parent != 0) {
       Room home = Room.of(view, view.shardAt(Keys.firstPosition(parent)));
-      if (home.fits(1) && home.branches() < rooms.getFirst().branches() + CHAIN_SURPLUS_MAX) {
+      if (home.fits(1)
+          && !avoided.test(home.shard())
+          && home.branches() < rooms.getFirst().branches() + CHAIN_SURPLUS_MAX) {
         rooms = List.of(home);
       }
     }
@@ -120,19 +169,26 @@ public final class Layers {
     SpentIds.add(update, aboveMarks);
   }
 
-  private static List<Room> emptiestOfSome(CatalogView view, RandomGenerator random, int count) {
+  private static List<Room> emptiestOfSome(
+      CatalogView view, RandomGenerator random, int count, Predicate<Shard> avoided) {
     List<Shard> shards = new ArrayList<>(view.shards());
     Collections.shuffle(shards, random);
     shards.sort(Comparator.comparing(Shard::getCrowded));
-    List<Room> rooms =
-        shards.stream()
-            .map(shard -> Room.of(view, shard))
-            .filter(room -> room.fits(count))
-            .limit(Math.max(count, SHARDS_COMPARED))
-            .toList();
+    List<Room> rooms = firstRooms(view, shards.stream().filter(avoided.negate()), count);
+    if (rooms.isEmpty()) {
+      rooms = firstRooms(view, shards.stream(), count);
+    }
     if (rooms.isEmpty()) {
       throw INVALID_ARGUMENT.because("no shard has room for " + count + " more branches");
     }
     return rooms.stream().sorted(Comparator.comparingInt(Room::branches)).toList();
+  }
+
+  private static List<Room> firstRooms(CatalogView view, Stream<Shard> shards, int count) {
+    return shards
+        .map(shard -> Room.of(view, shard))
+        .filter(room -> room.fits(count))
+        .limit(Math.max(count, SHARDS_COMPARED))
+        .toList();
   }
 }

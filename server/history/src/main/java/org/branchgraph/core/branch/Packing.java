@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
@@ -22,6 +23,7 @@ import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.route.Router;
 import org.jspecify.annotations.Nullable;
@@ -61,13 +63,15 @@ final class Packing {
   private final Catalog.Update update;
   private final CatalogView view;
   private final RandomGenerator random;
+  private final Predicate<Shard> isLost;
   private final long now;
 
-  Packing(Catalog.Update update, RandomGenerator random, long now) {
+  Packing(Catalog.Update update, Rpc rpc, long now) {
     this.update = update;
-    this.random = random;
     this.now = now;
+    random = rpc.lane().random();
     view = update.unguarded();
+    isLost = Layers.lostShards(view, rpc);
   }
 
   /**
@@ -97,7 +101,7 @@ final class Packing {
         take(offer.keys().removeLast(), Layers.add(update, random, offer.room(), ids));
       }
     }
-    Layers.deal(update, random, parent, count, ids);
+    Layers.deal(update, random, parent, count, ids, isLost);
     return List.copyOf(ids);
   }
 
@@ -150,7 +154,7 @@ final class Packing {
     Lanes(int parent, int count) {
       Map<Leader, List<Layers.Room>> rooms = new LinkedHashMap<>();
       view.shards().stream()
-          .filter(shard -> !shard.getCrowded())
+          .filter(shard -> !shard.getCrowded() && !isLost.test(shard))
           .map(shard -> Layers.Room.of(view, shard))
           .filter(room -> room.fits(count))
           .sorted(

@@ -12,8 +12,8 @@ import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.ClientChange;
-import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.cluster.Policy;
@@ -61,7 +61,7 @@ public record SettingsApi(Catalog catalog, Clock clock, Router router) {
         change,
         update -> {
           if (ofCluster) {
-            change.requireUnchanged(update, Figure.RETENTION);
+            change.requireUnchanged(update, CatalogScalar.RETENTION);
             Retention.setForCluster(update, length);
           } else {
             setOwn(
@@ -82,7 +82,7 @@ public record SettingsApi(Catalog catalog, Clock clock, Router router) {
     if (branch.getMirror()) {
       throw INVALID_ARGUMENT.because(
           "a mirror has the cluster's retention; tag the snapshots that are to stay longer");
-    } else if (length != 0 && length < Figure.RETENTION.in(update)) {
+    } else if (length != 0 && length < CatalogScalar.RETENTION.in(update)) {
       throw INVALID_ARGUMENT.because("a branch's retention cannot be shorter than the cluster's");
     }
     Retention.setOwn(update, branch.getId(), length);

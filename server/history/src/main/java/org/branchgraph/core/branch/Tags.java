@@ -25,7 +25,6 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
-import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.PublishedStamps;
@@ -94,7 +93,6 @@ record Tags(
   /** The tag will outlive the log, and a revert up to it must still spare the work of others. */
   private long otherCommit(Branch branch, long stamp, Deadline deadline) {
     return branch.getMirror()
-            || !ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view())
         ? 0
         : imports.otherCommit(branch, stamp, deadline.halfWithin(LOG_MILLIS));
   }

@@ -18,7 +18,10 @@ import org.branchgraph.core.shard.IndexedCommits;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.shard.state.CommitIndex;
 
-/** Reads the commits of one layer from all shards that may have any. */
+/**
+ * Reads the commits of one layer from all shards that may have any. Those include shards that hold
+ * none of its records now, so for the past it does without their majorities.
+ */
 public record LayerLog(Router router) {
   private static final int SHARDS_AT_ONCE = 32;
 
@@ -75,7 +78,8 @@ public record LayerLog(Router router) {
 
   private IndexedCommits ask(Shard shard, CommitsQuery query, Deadline deadline) {
     IndexedCommits answer =
-        router.leaderCall(shard.getId(), CommitService.COMMITS, query, deadline);
+        router.replicaCall(
+            shard.getId(), CommitService.COMMITS, query, deadline, Router.Patience.PATIENT);
     router.requireUnsplit(query.getLayer(), shard, answer.getStatus());
     return answer;
   }

@@ -24,6 +24,7 @@ import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.TimeLimits;
 import org.branchgraph.core.shard.CommitService;
 import org.branchgraph.core.shard.CommitsQuery;
 import org.branchgraph.core.shard.IndexedCommit;
@@ -60,8 +61,7 @@ public final class ChangeService {
   private static final long KEPT_MILLIS = 30_000;
   private static final int SPANS_MAX = 1000;
 
-  /** Well within a caller's patience for one try. */
-  private static final long BUILD_WAIT_MILLIS = 250;
+  private static final long BUILD_WAIT_MILLIS = TimeLimits.MILLIS.workWait();
 
   /** Covers the versions above {@code since} that the store had once {@code settled} was closed. */
   private record Kept(

@@ -14,12 +14,13 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
-import org.branchgraph.core.catalog.Retention;
+import org.branchgraph.core.catalog.ReadableStamps;
 import org.branchgraph.core.view.Layer;
 
 /** Which stamps pruning has spared, according to one version of the catalog. */
@@ -35,7 +36,8 @@ public final class Retained {
   public Retained(CatalogView catalog) {
     this.catalog = catalog;
     CatalogView all = catalog instanceof Catalog.Update update ? update.unguarded() : catalog;
-    forkPoints = Suppliers.memoize(() -> findForkPoints(all, heir -> heir.getDeletedAt() == 0));
+    forkPoints =
+        Suppliers.memoize(() -> findForkPoints(all, heir -> BranchStatus.of(heir).isLive()));
     forkPointsOfDeleted =
         Suppliers.memoize(
             () -> findForkPoints(all, heir -> heir.getDeletedAt() >= Math.max(1, all.horizon())));
@@ -77,7 +79,7 @@ public final class Retained {
     Set<Integer> holders =
         catalog
             .branches()
-            .filter(heir -> heir.getDeletedAt() == 0)
+            .filter(heir -> BranchStatus.of(heir).isLive())
             .flatMap(heir -> heir.getTagHoldersList().stream())
             .collect(Collectors.toSet());
     return findForkPoints(catalog, each -> holders.contains(each.getId()))
@@ -86,11 +88,7 @@ public final class Retained {
   }
 
   private boolean holdsOwn(Branch branch, long stamp) {
-    boolean recent =
-        branch.getMirror()
-            ? branch.getPublishedList().stream().anyMatch(each -> each.getStamp() == stamp)
-            : stamp >= Math.max(Retention.horizon(catalog, branch.getId()), branch.getRestoredAt());
-    return recent || isPinned(branch, stamp);
+    return ReadableStamps.needsNoPin(catalog, branch, stamp) || isPinned(branch, stamp);
   }
 
   /** By a pin or by a fork. */
@@ -122,15 +120,14 @@ public final class Retained {
             Pins.on(catalog, id).values().stream().map(Pin::getStamp).collect(Collectors.toSet()));
   }
 
-  /** Before it was forked, a branch is its parent. */
+  /** Without the layers that the holds name themselves. */
   private static Set<Pin> findThroughForks(CatalogView catalog, Stream<Pin> holds) {
     Set<Pin> found = new HashSet<>();
     for (Pin pin : holds.toList()) {
-      Branch branch = catalog.branch(pin.getBranch());
-      while (branch != null && pin.getStamp() <= branch.getForkedAt()) {
-        found.add(Pins.of(branch.getParent(), pin.getStamp()));
-        branch = catalog.branch(branch.getParent());
-      }
+      // At its fork point a branch is still its parent, as it is at the stamp before.
+      ReadableStamps.layersHeld(catalog, pin.getBranch(), pin.getStamp() - 1).stream()
+          .skip(1)
+          .forEach(layer -> found.add(Pins.of(layer, pin.getStamp())));
     }
     return found;
   }

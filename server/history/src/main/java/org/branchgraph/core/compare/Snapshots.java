@@ -13,6 +13,7 @@ import java.util.function.Function;
 import org.branchgraph.api.NamedSnapshot;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NoBranch;
@@ -129,7 +130,7 @@ public final class Snapshots {
   }
 
   static String describe(Branch branch, long stamp) {
-    return (branch.getName().isEmpty() ? "layer " + branch.getId() : branch.getName())
+    return (BranchStatus.of(branch).hasName() ? branch.getName() : "layer " + branch.getId())
         + "@"
         + stamp;
   }

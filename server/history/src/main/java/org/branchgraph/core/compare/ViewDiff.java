@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -81,6 +82,7 @@ public final class ViewDiff {
   private final Predicate<Part> wanted;
   private boolean withRemains;
   private Predicate<Version> lookedUp = version -> true;
+  private BiPredicate<Version, Version> keptIfEqual = (before, after) -> false;
 
   /** The difference in users' data. */
   public ViewDiff(Router router, ViewReader reader, Lookups lookups, View from, View to) {
@@ -119,6 +121,12 @@ public final class ViewDiff {
    */
   public ViewDiff lookingUpOnly(Predicate<Version> records) {
     lookedUp = records;
+    return this;
+  }
+
+  /** Also finds the records with such a pair of versions, though their values are equal. */
+  public ViewDiff keepingIfEqual(BiPredicate<Version, Version> versions) {
+    keptIfEqual = versions;
     return this;
   }
 
@@ -336,7 +344,8 @@ public final class ViewDiff {
       if (change.part().isMerged()) {
         lastCommit = Math.max(lastCommit, commits.of(after));
       }
-      if (withRemains ? change.differs() : !Objects.equals(change.before(), change.after())) {
+      if ((withRemains ? change.differs() : !Objects.equals(change.before(), change.after()))
+          || keptIfEqual.test(before, after)) {
         changes.add(change);
       }
     }

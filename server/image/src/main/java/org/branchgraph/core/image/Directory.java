@@ -203,6 +203,11 @@ final class Directory {
     return layout;
   }
 
+  /** Waits until the keeper has given its layout, or has failed to. */
+  void refresh() {
+    send(ImageDemand.newBuilder(), lane.deadline(REPORT_MILLIS)).settle();
+  }
+
   static boolean isWhole(ImageLayout layout) {
     return layout.getHoldersCount() > 0 && !layout.getHoldersList().contains("");
   }

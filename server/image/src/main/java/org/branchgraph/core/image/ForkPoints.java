@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.CatalogView;
 
 /** The stamps at which the live forks read the branches that are no forks. */
@@ -27,7 +28,7 @@ final class ForkPoints {
     Map<Integer, Point> known = new HashMap<>();
     catalog
         .branches()
-        .filter(branch -> branch.getParent() != 0 && branch.getDeletedAt() == 0)
+        .filter(branch -> branch.getParent() != 0 && BranchStatus.of(branch).isLive())
         .sorted(Comparator.comparingLong(Branch::getCreatedIn).reversed())
         .map(fork -> pointOf(fork, catalog, known))
         .forEach(point -> found.put(point.layer(), point.stamp()));

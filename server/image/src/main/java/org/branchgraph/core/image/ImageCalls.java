@@ -1,5 +1,6 @@
 package org.branchgraph.core.image;
 
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
 import org.branchgraph.core.net.Method;
@@ -26,6 +27,10 @@ public final class ImageCalls {
 
   public static final Method<ScanPart, PartPages> SCAN =
       new Method<>("image.scan", ScanPart.parser(), PartPages.parser());
+
+  /** See {@link LanePreparation}. The answer says whether that is still under way. */
+  static final Method<ImageSubjects, BoolValue> PREPARE_LANE =
+      new Method<>("image.prepare-lane", ImageSubjects.parser(), BoolValue.parser());
 
   static final Method<ImageSubject, RosterMessage> ROSTER =
       new Method<>("image.roster", ImageSubject.parser(), RosterMessage.parser());

@@ -81,6 +81,19 @@ public final class ImageReader implements LayerImages {
     return directory == null ? null : directory.await(stamp, outdated, deadline);
   }
 
+  /** Asks the keeper for the image's layout and roster now, and not at the first reads. Waits. */
+  ImageLayout lookUp(ImageSubject subject) {
+    Directory directory = directoryOf(subject.getLayer(), subject.getKind());
+    if (directory == null) {
+      return ImageLayout.getDefaultInstance();
+    }
+    directory.refresh();
+    if (directory.layout().hasRosterStamps()) {
+      roster.startFetch(directory, rpc.lane()).settle();
+    }
+    return directory.layout();
+  }
+
   /** A part that this node holds. Throws {@code NOT_FOUND} otherwise. Any thread may call. */
   public EntityPart entityPart(PartName name) {
     return holder.readable(name, 0, EntityPart.class);

@@ -1,5 +1,6 @@
 package org.branchgraph.core.image;
 
+import com.google.protobuf.BoolValue;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
@@ -46,6 +47,10 @@ public final class Images {
     transactions.walkWith(images::linksFor);
     reader.useImages(images);
     rpc.serve(ImageCalls.EXTRACT, new Extractor(rpc, replicas, heap)::extract);
+    LanePreparation preparation = new LanePreparation(rpc, router, images);
+    rpc.serveSteps(
+        ImageCalls.PREPARE_LANE,
+        (slot, subjects) -> Promise.of(BoolValue.of(preparation.pursue(subjects))));
     holder.serve(rpc, catalog, replicas, heap);
     if (rpc.otherLaneFor(ImageCalls.SLOT) == 0) {
       serveAsKeeper(rpc, catalog, router, reader, heap);
@@ -66,15 +71,16 @@ public final class Images {
             return ViewDiff.read(router, reader, spec, span, deadline.chargedTo(account));
           }
         };
-    Function<ImageSubject, Keeper> begin =
-        subject -> new Keeper(new BaseLayer(subject, router, catalog, changes), holders, memory);
-    Map<ImageSubject, Keeper> keepers = new HashMap<>();
+    Function<ImageSubject, ImageController> begin =
+        subject ->
+            new ImageController(new BaseLayer(subject, router, catalog, changes), holders, memory);
+    Map<ImageSubject, ImageController> keepers = new HashMap<>();
     rpc.serveSteps(
         ImageCalls.ROSTER,
         (slot, subject) ->
             Promise.of(
-                keepers.get(subject) instanceof Keeper keeper
-                    ? keeper.roster()
+                keepers.get(subject) instanceof ImageController controller
+                    ? controller.roster()
                     : RosterMessage.getDefaultInstance()));
     rpc.serve(
         ImageCalls.ROSTER_PAGE,
@@ -83,7 +89,7 @@ public final class Images {
     rpc.serveSteps(
         ImageCalls.DEMAND,
         (slot, demand) -> {
-          keepers.values().removeIf(Keeper::isForgettable);
+          keepers.values().removeIf(ImageController::isForgettable);
           return Promise.of(keepers.computeIfAbsent(demand.getSubject(), begin).note(demand));
         });
   }

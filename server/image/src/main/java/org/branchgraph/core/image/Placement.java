@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClusterVersion;
@@ -78,7 +79,7 @@ final class Placement {
   static List<Shard> shardsOfForks(CatalogView catalog) {
     return catalog
         .branches()
-        .filter(branch -> branch.getParent() != 0 && branch.getDeletedAt() == 0)
+        .filter(branch -> branch.getParent() != 0 && BranchStatus.of(branch).isLive())
         .flatMap(fork -> catalog.shardsOf(fork.getId()).stream())
         .distinct()
         .toList();

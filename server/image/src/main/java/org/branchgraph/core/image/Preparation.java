@@ -14,10 +14,11 @@ import org.branchgraph.api.PrepareState;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.Warming;
-import org.branchgraph.core.log.Member;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Parallel;
@@ -110,7 +111,7 @@ public final class Preparation {
       }
     }
     PrepareState.Builder state = PrepareState.newBuilder();
-    Set<String> loaded = new HashSet<>();
+    Set<String> holders = new HashSet<>();
     Parallel.forEach(
         deadline.lane(),
         subjects,
@@ -125,29 +126,39 @@ public final class Preparation {
             state.setUnderWay(true);
           } else {
             state.setParts(state.getParts() + heard.getHoldersCount());
-            loaded.addAll(heard.getHoldersList());
+            holders.addAll(heard.getHoldersList());
           }
         });
-    // After the images, since it takes all the processor time that there is.
     if (!state.getUnderWay() && new ForkPoints(view).layersWithMany().contains(base.getId())) {
-      loaded.addAll(nodesWithForks(view));
-      List<Warming.Warmth> nodes = Warming.prepareAll(calls.rpc(), view, loaded);
-      state.setUnderWay(nodes.contains(Warming.Warmth.WARMING));
-      state.setColdNodes(Collections.frequency(nodes, Warming.Warmth.COLD));
-      deadline.lane().sleep(state.getUnderWay() ? POLL_MILLIS : 0);
+      prepareNodes(view, subjects, holders, state);
     }
     // Paces the caller's next call.
     deadline.lane().sleep(state.getUnderWay() ? REPLY_PAUSE_MILLIS : 0);
     return state.build();
   }
 
-  private static List<String> nodesWithForks(CatalogView view) {
-    return view.branches()
-        .filter(branch -> branch.getParent() != 0 && branch.getDeletedAt() == 0)
-        .flatMap(fork -> view.shardsOf(fork.getId()).stream())
-        .flatMap(shard -> shard.getMembersList().stream())
-        .map(Member::getNode)
-        .toList();
+  /** The warm-up comes last, since it takes all the processor time that there is. */
+  private void prepareNodes(
+      CatalogView view,
+      List<ImageSubject> subjects,
+      Set<String> holders,
+      PrepareState.Builder state) {
+    List<Shard> shards =
+        view.branches()
+            .filter(branch -> branch.getParent() != 0 && BranchStatus.of(branch).isLive())
+            .flatMap(fork -> view.shardsOf(fork.getId()).stream())
+            .distinct()
+            .toList();
+    if (LanePreparation.prepareAll(calls.rpc(), view, shards, subjects)) {
+      state.setUnderWay(true);
+      return;
+    }
+    Set<String> loaded = new HashSet<>(holders);
+    shards.forEach(shard -> shard.getMembersList().forEach(each -> loaded.add(each.getNode())));
+    List<Warming.Warmth> nodes = Warming.prepareAll(calls.rpc(), view, loaded);
+    state.setUnderWay(nodes.contains(Warming.Warmth.WARMING));
+    state.setColdNodes(Collections.frequency(nodes, Warming.Warmth.COLD));
+    calls.rpc().lane().sleep(state.getUnderWay() ? POLL_MILLIS : 0);
   }
 
   private static List<ImageKind> kindsOf(PrepareRequest request) {

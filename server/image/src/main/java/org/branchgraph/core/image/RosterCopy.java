@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.view.LayerImages;
 import org.jspecify.annotations.Nullable;
 
@@ -56,18 +57,28 @@ final class RosterCopy {
       return present;
     } else if (Directory.has(directory.layout().getRosterStamps(), stamp)
         && wants.incrementAndGet() > directory.layout().getRosterBytes() / BYTES_PER_WANT
-        && !fetching.getAndSet(true)) {
-      long beganNanos = lane.nanos();
-      int pauses =
-          present == null || present.subject().equals(directory.subject()) ? 0 : PAUSES_PER_FETCH;
-      lane.start(() -> fetch(directory, lane))
-          .onDone(
-              unused -> {
-                long tookMillis = (lane.nanos() - beganNanos) / 1_000_000;
-                lane.schedule(PAUSE_MILLIS + pauses * tookMillis, () -> fetching.set(false));
-              });
+        && !fetching.get()) {
+      var unused = startFetch(directory, lane);
     }
     return null;
+  }
+
+  /** Does nothing while another fetch is under way, or has only just ended. */
+  Promise<Done> startFetch(Directory directory, Lane lane) {
+    if (fetching.getAndSet(true)) {
+      return Promise.of(Done.DONE);
+    }
+    Held present = held;
+    long beganNanos = lane.nanos();
+    int pauses =
+        present == null || present.subject().equals(directory.subject()) ? 0 : PAUSES_PER_FETCH;
+    Promise<Done> fetch = lane.start(() -> fetch(directory, lane));
+    fetch.onDone(
+        unused -> {
+          long tookMillis = (lane.nanos() - beganNanos) / 1_000_000;
+          lane.schedule(PAUSE_MILLIS + pauses * tookMillis, () -> fetching.set(false));
+        });
+    return fetch;
   }
 
   private void fetch(Directory directory, Lane lane) {

@@ -22,10 +22,11 @@
  * window in which it changes. Gateways learn of a window only after all holders have its marks
  * ({@code KeptImage}).
  *
- * <p>Gateways tell one node what they have missed ({@code Directory}). That {@code Keeper} has an
- * image built once that would have been cheaper, or before a night ({@code Preparation}). Nothing
- * is stored or logged. If the keeper falls silent, the holders call another, which gives their
- * parts a name of its own ({@code Orphan}). Two keepers can share a part, since marks only add up.
+ * <p>Gateways tell one node what they have missed ({@code Directory}). That {@code ImageController}
+ * has an image built once that would have been cheaper, or before a night ({@code Preparation}).
+ * Nothing is stored or logged. If the keeper falls silent, the holders call another, which gives
+ * their parts a name of its own ({@code Orphan}). Two keepers can share a part, since marks only
+ * add up.
  *
  * <p>A node keeps images and fills its parts on one lane. Any thread may read a sealed part.
  * Everything else belongs to the reader's lane.

@@ -3,10 +3,15 @@ package org.branchgraph.core.merge;
 import java.util.Optional;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.StrayHolds;
 import org.branchgraph.core.cluster.Duties;
+import org.branchgraph.core.merge.base.MergeReceipts;
+import org.branchgraph.core.merge.base.PinSweep;
+import org.branchgraph.core.merge.job.Endings;
+import org.branchgraph.core.merge.job.JobLease;
+import org.branchgraph.core.merge.land.Landing;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
@@ -94,7 +99,7 @@ public final class MergeJanitor {
 
   /** A purge promises its space at once, and a merge base would keep it until the next sweep. */
   private void releasePurgedBases() {
-    long purges = Figure.PURGES.in(catalog.view());
+    long purges = CatalogScalar.PURGES.in(catalog.view());
     if (purges != purgesSeen) {
       releaseBases();
       purgesSeen = purges;

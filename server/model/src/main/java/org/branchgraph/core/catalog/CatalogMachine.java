@@ -184,20 +184,21 @@ public final class CatalogMachine implements StateMachine {
 
   /** See {@link Successions#foresee}. */
   Delta foresee(List<byte[]> entries, Delta committed) {
-    Edition edition = ledger.current();
+    CatalogSnapshot catalogSnapshot = ledger.current();
     Set<Long> judged = new HashSet<>();
     for (byte[] entry : entries) {
       for (Amendment amendment : Protos.parse(CatalogEntry.parser(), entry).getAmendmentsList()) {
         if (isNew(amendment) && judged.add(amendment.getId())) {
-          Delta delta = deltaOf(amendment, holds(amendment, edition), edition);
-          edition = edition.with(delta.getVersion(), delta.getChangesList());
-          if (edition.version() == committed.getVersion() && !edition.whole().equals(committed)) {
+          Delta delta = deltaOf(amendment, holds(amendment, catalogSnapshot), catalogSnapshot);
+          catalogSnapshot = catalogSnapshot.with(delta.getVersion(), delta.getChangesList());
+          if (catalogSnapshot.version() == committed.getVersion()
+              && !catalogSnapshot.whole().equals(committed)) {
             return committed;
           }
         }
       }
     }
-    return edition.version() > committed.getVersion() ? edition.whole() : committed;
+    return catalogSnapshot.version() > committed.getVersion() ? catalogSnapshot.whole() : committed;
   }
 
   private boolean isNew(Amendment amendment) {
@@ -205,7 +206,7 @@ public final class CatalogMachine implements StateMachine {
         && amendment.getBase() >= progress.getForgotten();
   }
 
-  private static Delta deltaOf(Amendment amendment, boolean holds, Edition before) {
+  private static Delta deltaOf(Amendment amendment, boolean holds, CatalogSnapshot before) {
     long version = before.version() + 1;
     Delta.Builder delta = Delta.newBuilder().setBase(version - 1).setVersion(version);
     if (holds) {
@@ -216,12 +217,13 @@ public final class CatalogMachine implements StateMachine {
     return delta.build();
   }
 
-  private static boolean holds(Amendment amendment, Edition edition) {
-    return amendment.getGuardsList().stream().allMatch(guard -> holds(guard, amendment, edition));
+  private static boolean holds(Amendment amendment, CatalogSnapshot catalogSnapshot) {
+    return amendment.getGuardsList().stream()
+        .allMatch(guard -> holds(guard, amendment, catalogSnapshot));
   }
 
-  private static boolean holds(Guard guard, Amendment amendment, Edition edition) {
-    Collection<CatalogRow> rows = edition.covered(guard.getPath(), guard.getPrefix());
+  private static boolean holds(Guard guard, Amendment amendment, CatalogSnapshot catalogSnapshot) {
+    Collection<CatalogRow> rows = catalogSnapshot.covered(guard.getPath(), guard.getPrefix());
     return rows.size() == guard.getRows()
         && rows.stream().allMatch(row -> row.version <= amendment.getBase());
   }

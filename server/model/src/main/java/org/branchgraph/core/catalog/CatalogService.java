@@ -95,7 +95,7 @@ public final class CatalogService {
     return parted;
   }
 
-  Edition edition() {
+  CatalogSnapshot catalogSnapshot() {
     return copy.current();
   }
 
@@ -258,7 +258,7 @@ public final class CatalogService {
       Deadline deadline) {
     CatalogQuestion.Builder question =
         CatalogQuestion.newBuilder()
-            .setCluster(Figure.CLUSTER_ID.in(view()))
+            .setCluster(CatalogScalar.CLUSTER_ID.in(view()))
             .setVersion(view().version())
             .setWhole(parted);
     if (amendment != null) {

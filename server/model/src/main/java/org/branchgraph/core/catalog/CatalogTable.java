@@ -31,7 +31,7 @@ public record CatalogTable<R extends MessageLite>(String name, Parser<R> parser)
   public static final CatalogTable<Int64Value> RETIRED_KEYS =
       new CatalogTable<>("retired-key", Int64Value.parser());
 
-  /** Single figures: see {@link Figure}. */
+  /** Single figures: see {@link CatalogScalar}. */
   static final CatalogTable<Int64Value> FIGURES = new CatalogTable<>("figure", Int64Value.parser());
 
   /** The ids of live branches by name, kept in step by every change to {@link #BRANCHES}. */

@@ -31,7 +31,7 @@ public interface CatalogView {
     BranchRef ref = BranchRef.parse(name);
     if (ref != null) {
       Branch branch = ref.in(this);
-      return branch == null || branch.getDeletedAt() != 0 ? null : branch;
+      return branch == null || BranchStatus.of(branch).isDeleted() ? null : branch;
     }
     UInt32Value id = get(CatalogTable.NAMES, name);
     return id == null ? null : branch(id.getValue());
@@ -106,9 +106,9 @@ public interface CatalogView {
   /** The address on which the node with this peer address serves clients. */
   @Nullable String clientAddress(String node);
 
-  /** As {@link Figure#in}. */
-  default long figure(Figure figure) {
-    return figure.storedIn(this);
+  /** As {@link CatalogScalar#in}. */
+  default long figure(CatalogScalar scalar) {
+    return scalar.storedIn(this);
   }
 
   /** Retention, as a difference of stamps. */

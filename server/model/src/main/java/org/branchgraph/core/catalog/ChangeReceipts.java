@@ -32,7 +32,7 @@ public final class ChangeReceipts {
       throw INVALID_ARGUMENT.because("this cluster has issued no such ticket");
     }
     Receipt receipt = id == 0 ? null : update.get(TABLE, Long.toHexString(id));
-    if (receipt == null && begunIn != 0 && begunIn <= Figure.RECEIPTS_DISCARDED.in(update)) {
+    if (receipt == null && begunIn != 0 && begunIn <= CatalogScalar.RECEIPTS_DISCARDED.in(update)) {
       throw EXPIRED.because(
           "the change began so long ago that the cluster no longer knows whether it was made;"
               + " it will not be made now");
@@ -63,8 +63,9 @@ public final class ChangeReceipts {
   public static void discard(Catalog.Update update, Map.Entry<String, Receipt> seen) {
     if (seen.getValue().equals(update.get(TABLE, seen.getKey()))) {
       update.remove(TABLE, seen.getKey());
-      long discarded = Figure.RECEIPTS_DISCARDED.in(update);
-      Figure.RECEIPTS_DISCARDED.set(update, Math.max(discarded, seen.getValue().getVersion()));
+      long discarded = CatalogScalar.RECEIPTS_DISCARDED.in(update);
+      CatalogScalar.RECEIPTS_DISCARDED.set(
+          update, Math.max(discarded, seen.getValue().getVersion()));
     }
   }
 }

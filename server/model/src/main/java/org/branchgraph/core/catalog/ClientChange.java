@@ -77,8 +77,8 @@ public record ClientChange(
     }
   }
 
-  public void requireUnchanged(Catalog.Update update, Figure figure) {
-    requireUnchanged(update, CatalogTable.FIGURES, figure.name());
+  public void requireUnchanged(Catalog.Update update, CatalogScalar scalar) {
+    requireUnchanged(update, CatalogTable.FIGURES, scalar.name());
   }
 
   public Branch requireUnchanged(Catalog.Update update, Branch branch) {

@@ -17,10 +17,14 @@ import com.google.protobuf.UInt32Value;
  * @param newest the highest
  */
 public record ClusterVersion(String release, int oldest, int newest) {
-  public static final String RELEASE = "0.6.0";
-  public static final ClusterVersion SPOKEN = new ClusterVersion(RELEASE, 1, 4);
+  public static final String RELEASE = "0.7.0";
+  public static final ClusterVersion SPOKEN = new ClusterVersion(RELEASE, 1, 5);
 
-  /** The version that release 0.4.1 brought. */
+  /**
+   * The version that release 0.4.1 brought. Every node knows it, since earlier releases are
+   * refused. But a cluster stays below it until its upgrade is finished, and that decides what is
+   * stored.
+   */
   public static final int SINCE_0_4_1 = 2;
 
   /** The version that release 0.5.0 brought. */
@@ -28,6 +32,9 @@ public record ClusterVersion(String release, int oldest, int newest) {
 
   /** The version that release 0.6.0 brought. */
   public static final int SINCE_0_6_0 = 4;
+
+  /** The version that release 0.7.0 brought. */
+  public static final int SINCE_0_7_0 = 5;
 
   /** One row. */
   public static final CatalogTable<UInt32Value> TABLE =
@@ -51,15 +58,23 @@ public record ClusterVersion(String release, int oldest, int newest) {
   }
 
   /**
+   * Whether commits and merges leave the marks of a {@code Rebirth}. A missing mark is taken as
+   * proof, so either all nodes write them or none, and at the first version those of 0.4.1 do not.
+   */
+  public static boolean marksRebirths(CatalogView catalog) {
+    return isInForce(SINCE_0_4_1, catalog);
+  }
+
+  /**
    * A stamp by which {@link #SINCE_0_4_1} was in force; 0 if none is known yet. Only from then on
    * do the marks of a {@code Rebirth} tell an entity from an earlier one of its id.
    */
   public static long marksSince(CatalogView catalog) {
     boolean foundedWithThem =
-        isInForce(SINCE_0_4_1, catalog)
+        marksRebirths(catalog)
             && catalog.versionOf(TABLE, "")
-                == catalog.versionOf(CatalogTable.FIGURES, Figure.CLUSTER_ID.name());
-    return foundedWithThem ? 1 : Figure.MARKS_SINCE.in(catalog);
+                == catalog.versionOf(CatalogTable.FIGURES, CatalogScalar.CLUSTER_ID.name());
+    return foundedWithThem ? 1 : CatalogScalar.MARKS_SINCE.in(catalog);
   }
 
   /** Halts the node unless this build knows all that the version may have brought. */

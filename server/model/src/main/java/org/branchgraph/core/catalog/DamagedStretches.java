@@ -13,7 +13,7 @@ public final class DamagedStretches {
   private DamagedStretches() {}
 
   static void note(Catalog.Update update, Branch quarantined, long now) {
-    if (!quarantined.getMirror() && ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, update)) {
+    if (!quarantined.getMirror()) {
       update.put(
           TABLE,
           prefix(quarantined.getId()) + quarantined.getQuarantinedAbove(),

@@ -26,7 +26,7 @@ public final class Draft implements Catalog.Update {
   /** So much of the heap may hold labels, beside their rows. */
   private static final long LABEL_BYTES_MAX = Runtime.getRuntime().maxMemory() / 16;
 
-  private final Edition base;
+  private final CatalogSnapshot base;
 
   // Sorted, because neighbouring rows are found and stored faster one after the other.
   private final Map<String, Guard> guards = new TreeMap<>();
@@ -37,7 +37,7 @@ public final class Draft implements Catalog.Update {
   private final Supplier<Long> labelBytesStored;
   private long labelBytesAdded;
 
-  Draft(Edition base) {
+  Draft(CatalogSnapshot base) {
     this.base = base;
     writersStored = Suppliers.memoize(() -> base.branches().mapToLong(Draft::extraWriters).sum());
     labelBytesStored = Suppliers.memoize(() -> bytesAt(BranchLabels.TABLE.path(""), true));
@@ -45,15 +45,16 @@ public final class Draft implements Catalog.Update {
 
   /** The first version of a new cluster's catalog. */
   public static Delta first(Consumer<Catalog.Update> body) {
-    return whole(Edition.EMPTY, 1, body);
+    return whole(CatalogSnapshot.EMPTY, 1, body);
   }
 
   /** All of the catalog after an update that no group has agreed on. */
   public static Delta after(Delta whole, long version, Consumer<Catalog.Update> body) {
-    return whole(Edition.EMPTY.with(whole.getVersion(), whole.getChangesList()), version, body);
+    return whole(
+        CatalogSnapshot.EMPTY.with(whole.getVersion(), whole.getChangesList()), version, body);
   }
 
-  private static Delta whole(Edition base, long version, Consumer<Catalog.Update> body) {
+  private static Delta whole(CatalogSnapshot base, long version, Consumer<Catalog.Update> body) {
     Draft draft = new Draft(base);
     body.accept(draft);
     List<RowChange> changes =
@@ -65,7 +66,7 @@ public final class Draft implements Catalog.Update {
 
   /** The catalog that a whole delta describes. */
   public static CatalogView viewOf(Delta whole) {
-    return Edition.EMPTY.with(whole.getVersion(), whole.getChangesList());
+    return CatalogSnapshot.EMPTY.with(whole.getVersion(), whole.getChangesList());
   }
 
   boolean changesNothing() {
@@ -188,7 +189,7 @@ public final class Draft implements Catalog.Update {
   }
 
   private static String liveName(@Nullable Branch branch) {
-    return branch == null || branch.getDeletedAt() != 0 ? "" : branch.getName();
+    return branch == null || BranchStatus.of(branch).isDeleted() ? "" : branch.getName();
   }
 
   @Override
@@ -200,7 +201,7 @@ public final class Draft implements Catalog.Update {
   @Override
   public void raiseHorizon(long horizon) {
     if (horizon > horizon()) {
-      Figure.HORIZON.set(this, horizon);
+      CatalogScalar.HORIZON.set(this, horizon);
     }
   }
 
@@ -286,6 +287,6 @@ public final class Draft implements Catalog.Update {
 
   @Override
   public long horizon() {
-    return Figure.HORIZON.in(this);
+    return CatalogScalar.HORIZON.in(this);
   }
 }

@@ -59,7 +59,7 @@ public final class KeptStamps {
     hit.forEach(each -> update.put(each.toBuilder().setQuarantinedAbove(wholeUntil(each))));
     hit.stream()
         .filter(Rebases.lastOfTheirLines(catalog))
-        .filter(each -> !each.getName().isEmpty() && !Rebases.mayBeErased(each, update))
+        .filter(each -> BranchStatus.of(each).hasName() && !Rebases.mayBeErased(each, update))
         .forEach(keeper);
   }
 
@@ -115,7 +115,7 @@ public final class KeptStamps {
   private boolean isWholeAndStored(Branch holder, long stamp) {
     return stamp <= wholeUntil(holder)
         && stamp >= holder.getRebasedAt()
-        && Retention.spares(update, holder, stamp);
+        && ReadableStamps.isSpared(update, holder, stamp);
   }
 
   /**
@@ -148,7 +148,8 @@ public final class KeptStamps {
   }
 
   private static boolean isSpool(Branch layer) {
-    return layer.getMirror() && layer.getEpoch() == 0 && layer.getDeletedAt() == 0;
+    BranchStatus status = BranchStatus.of(layer);
+    return status.kind() == BranchStatus.Kind.SPOOL && status.isLive();
   }
 
   /** According to earlier revivals. */

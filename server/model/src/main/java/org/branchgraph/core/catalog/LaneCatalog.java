@@ -18,7 +18,7 @@ record LaneCatalog(Lane lane, Lane control, CatalogService service) implements C
 
   @Override
   public CatalogView viewWith(List<Shard> rows) {
-    Edition copy = service.edition();
+    CatalogSnapshot copy = service.catalogSnapshot();
     return copy.with(
         copy.version(),
         rows.stream()
@@ -67,7 +67,7 @@ record LaneCatalog(Lane lane, Lane control, CatalogService service) implements C
   public <T> T update(Deadline deadline, Function<Update, T> body) {
     boolean fresh = false;
     for (int conflicts = 0; ; fresh = true) {
-      Draft draft = new Draft(service.edition());
+      Draft draft = new Draft(service.catalogSnapshot());
       T result;
       try {
         result = body.apply(draft);

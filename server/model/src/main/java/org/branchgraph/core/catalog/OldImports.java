@@ -8,7 +8,7 @@ public final class OldImports {
   /** As the stamp from which a branch has kept them. */
   public static final long NOT_YET = Long.MAX_VALUE;
 
-  /** The values of {@link Figure#IMPORTS_KEPT}, by their ordinals. */
+  /** The values of {@link CatalogScalar#IMPORTS_KEPT}, by their ordinals. */
   public enum Survey {
     /** All data is of release 0.1.0. */
     ALL_OLD,
@@ -21,12 +21,12 @@ public final class OldImports {
   private OldImports() {}
 
   public static Survey survey(CatalogView catalog) {
-    return Survey.values()[(int) Figure.IMPORTS_KEPT.in(catalog)];
+    return Survey.values()[(int) CatalogScalar.IMPORTS_KEPT.in(catalog)];
   }
 
   @SuppressWarnings("EnumOrdinal") // The ordinals are the stored format.
   public static void setSurvey(Catalog.Update update, Survey survey) {
-    Figure.IMPORTS_KEPT.set(update, survey.ordinal());
+    CatalogScalar.IMPORTS_KEPT.set(update, survey.ordinal());
   }
 
   /** For data that has come from an older release's backup. */

@@ -18,12 +18,12 @@ public final class Purges {
     callForBurial(update);
   }
 
-  public static boolean covers(Branch branch) {
+  public static boolean covers(BranchOrBuilder branch) {
     return branch.getDeletedAt() == DELETED_AT;
   }
 
   /** Has the collector erase what it can, without waiting for the horizon to rise. */
   public static void callForBurial(Catalog.Update update) {
-    Figure.PURGES.set(update, Figure.PURGES.in(update) + 1);
+    CatalogScalar.PURGES.set(update, CatalogScalar.PURGES.in(update) + 1);
   }
 }

@@ -49,7 +49,7 @@ public final class Quarantine {
    * A deleted branch or a replaced mirror cannot be accepted itself, but its forks still need it.
    */
   public static boolean isAcceptedWithFork(CatalogView catalog, Branch parent, long stamp) {
-    if (!covers(parent) || parent.getDeletedAt() == 0) {
+    if (!covers(parent) || BranchStatus.of(parent).isLive()) {
       return false;
     }
     ListMultimap<Integer, Branch> forks =
@@ -60,14 +60,14 @@ public final class Quarantine {
     while (heirs.poll() instanceof Branch heir) {
       if (!covers(heir)) {
         return true;
-      } else if (heir.getDeletedAt() != 0) {
+      } else if (BranchStatus.of(heir).isDeleted()) {
         heirs.addAll(forks.get(heir.getId()));
       }
     }
     return false;
   }
 
-  public static boolean covers(Branch branch) {
+  public static boolean covers(BranchOrBuilder branch) {
     return branch.getQuarantinedAbove() != 0;
   }
 

@@ -73,7 +73,7 @@ public final class Rebases {
     Branch parent = catalog.branch(fork.getParent());
     if (parent == null) {
       return null;
-    } else if (!parent.getName().isEmpty() || parent.getRebasedAt() == 0) {
+    } else if (BranchStatus.of(parent).hasName() || parent.getRebasedAt() == 0) {
       return liveOfLine(catalog, parent);
     }
     String first = firstOfLine(parent);
@@ -100,7 +100,8 @@ public final class Rebases {
   public static Predicate<Branch> lastOfTheirLines(CatalogView catalog) {
     Set<Integer> tagged = new HashSet<>();
     Map<String, Long> lastRebases = new HashMap<>();
-    for (Branch heir : catalog.branches().filter(each -> !each.getName().isEmpty()).toList()) {
+    for (Branch heir :
+        catalog.branches().filter(each -> BranchStatus.of(each).hasName()).toList()) {
       tagged.addAll(heir.getTagHoldersList());
       if (heir.getRebasedAt() != 0) {
         lastRebases.merge(firstOfLine(heir), heir.getRebasedAt(), Math::max);
@@ -272,7 +273,7 @@ public final class Rebases {
   public static boolean mayBeErased(Branch branch, CatalogView catalog) {
     // A new cluster has no horizon yet.
     return Purges.covers(branch)
-        || (branch.getDeletedAt() != 0 && branch.getDeletedAt() < catalog.horizon());
+        || (BranchStatus.of(branch).isDeleted() && branch.getDeletedAt() < catalog.horizon());
   }
 
   /** Before it was forked, a branch shows its parent, whose name may have meant another then. */

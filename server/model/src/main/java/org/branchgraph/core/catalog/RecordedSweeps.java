@@ -25,9 +25,7 @@ public final class RecordedSweeps {
   /** Pruning cannot pass the present horizon without a catalog that has this update. */
   public static void begin(Catalog.Update update, Branch branch) {
     int id = branch.getId();
-    if (ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, update)
-        && !branch.getMirror()
-        && after(update, id) == Long.MAX_VALUE) {
+    if (!branch.getMirror() && after(update, id) == Long.MAX_VALUE) {
       long pruned =
           Longs.max(update.horizon(), Retention.horizon(update, id), branch.getRestoredAt());
       update.put(TABLE, Integer.toString(id), Int64Value.of(pruned));

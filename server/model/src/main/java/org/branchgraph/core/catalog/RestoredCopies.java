@@ -45,7 +45,7 @@ final class RestoredCopies {
   }
 
   private static boolean isUnlisted(Branch branch) {
-    return branch.getMirror() && (branch.getDeletedAt() != 0 || branch.getName().isEmpty());
+    return branch.getMirror() && !BranchStatus.of(branch).isListed();
   }
 
   private static Stream<Branch> ancestors(CatalogView catalog, Branch branch) {

@@ -39,14 +39,21 @@ public final class Retention {
 
   /** Nothing younger has ever been collected. */
   public static long shortestEver(CatalogView catalog) {
-    long earlier = Figure.SHORTEST_RETENTION.in(catalog);
-    long present = Figure.RETENTION.in(catalog);
+    long earlier = CatalogScalar.SHORTEST_RETENTION.in(catalog);
+    long present = CatalogScalar.RETENTION.in(catalog);
     return earlier == 0 ? present : Math.min(earlier, present);
   }
 
   /** The branch's layer has been pruned no further. */
   public static long horizon(CatalogView catalog, int branch) {
     return row(catalog, branch) instanceof OwnRetention own ? own.getHorizon() : catalog.horizon();
+  }
+
+  /** The horizon, or the branch's own if that is lower. */
+  static long lowerToOwn(CatalogView catalog, int branch, long horizon) {
+    return row(catalog, branch) instanceof OwnRetention own
+        ? Math.min(horizon, own.getHorizon())
+        : horizon;
   }
 
   /** By branch, the horizons of those that have one of their own. */
@@ -77,17 +84,9 @@ public final class Retention {
         && stamp >= own.getHorizon();
   }
 
-  /** Whether pruning has left all that the branch, which is no mirror, showed at the stamp. */
-  public static boolean spares(CatalogView catalog, Branch branch, long stamp) {
-    return stamp >= catalog.horizon()
-        || stamp == branch.getForkedAt()
-        || holds(catalog, branch, stamp)
-        || Pins.hold(catalog, branch.getId(), stamp);
-  }
-
   public static void setForCluster(Catalog.Update update, long length) {
-    Figure.SHORTEST_RETENTION.set(update, shortestEver(update));
-    Figure.RETENTION.set(update, length);
+    CatalogScalar.SHORTEST_RETENTION.set(update, shortestEver(update));
+    CatalogScalar.RETENTION.set(update, length);
   }
 
   /** With 0, the branch returns to the cluster's. Its horizon stays for the open transactions. */

@@ -29,13 +29,13 @@ public final class RevivedMirrors {
             unpublished || revived.mayLack(copy, copy.getPublishedList().getLast().getSettledAt());
         // The new epoch voids the receipts of an unfinished run.
         Branch.Builder marked = copy.toBuilder().setEpoch(copy.getEpoch() + 2);
-        if (incomplete && copy.getName().isEmpty() && copy.getDeletedAt() == 0) {
+        if (incomplete && !BranchStatus.of(copy).hasName() && BranchStatus.of(copy).isLive()) {
           marked.setDeletedAt(now);
         }
         if (incomplete) {
           marked.setWholeUntil(revived.wholeUntil(copy));
         }
-        if (incomplete && !unpublished && !copy.getName().isEmpty()) {
+        if (incomplete && !unpublished && BranchStatus.of(copy).hasName()) {
           marked.setQuarantinedAbove(Math.max(Quarantine.NO_STAMP, marked.getWholeUntil()));
         }
         update.put(marked.setIncomplete(incomplete || copy.getIncomplete()));

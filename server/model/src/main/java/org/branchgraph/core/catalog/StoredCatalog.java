@@ -42,7 +42,7 @@ final class StoredCatalog {
   private final Object2LongMap<String> rowHashes = new Object2LongOpenHashMap<>();
   private long digest;
 
-  private volatile Edition current = Edition.EMPTY;
+  private volatile CatalogSnapshot current = CatalogSnapshot.EMPTY;
 
   StoredCatalog(Store store, int group) {
     this.store = store;
@@ -60,10 +60,10 @@ final class StoredCatalog {
     rows.forEach(this::hash);
     forgetRecent();
     urgentVersion = recentBase;
-    current = Edition.EMPTY.with(recentBase, rows);
+    current = CatalogSnapshot.EMPTY.with(recentBase, rows);
   }
 
-  Edition current() {
+  CatalogSnapshot current() {
     return current;
   }
 
@@ -90,7 +90,7 @@ final class StoredCatalog {
     }
     changes.forEach(this::hash);
     store(changes, delta.getVersion(), batch);
-    current = (whole ? Edition.EMPTY : current).with(delta.getVersion(), changes);
+    current = (whole ? CatalogSnapshot.EMPTY : current).with(delta.getVersion(), changes);
   }
 
   /**
@@ -180,7 +180,8 @@ final class StoredCatalog {
   }
 
   void requireSameCluster(CatalogQuestion question) {
-    if (question.getCluster() != 0 && question.getCluster() != Figure.CLUSTER_ID.in(current)) {
+    if (question.getCluster() != 0
+        && question.getCluster() != CatalogScalar.CLUSTER_ID.in(current)) {
       throw UNAVAILABLE.because(
           "this node's data is from another cluster; give it an empty folder to join this one");
     }

@@ -140,12 +140,12 @@ public final class Timelines {
     long sent = sentUntil();
     timeline.setId(random.nextLong() | 1).setParent(present());
     list.add(timeline.setSentUntil(sent).setLastSent(sent).build());
-    next.setVersion(catalog.version()).setRevivals(Figure.REVIVALS.in(catalog));
+    next.setVersion(catalog.version()).setRevivals(CatalogScalar.REVIVALS.in(catalog));
     shorten();
   }
 
   private boolean wasRevived() {
-    return Figure.REVIVALS.in(catalog) != next.getRevivals()
+    return CatalogScalar.REVIVALS.in(catalog) != next.getRevivals()
         || Epochs.isOfLater(catalog.version(), next.getVersion())
         || sentUntil() < list.getLast().getLastSent();
   }
@@ -217,7 +217,7 @@ public final class Timelines {
     // The first timeline also rests on what an earlier release has sent.
     return present.stored.equals(stored)
         && present.sentUntil() == new Timelines(catalog).sentUntil()
-        && Figure.REVIVALS.in(view) == Figure.REVIVALS.in(catalog);
+        && CatalogScalar.REVIVALS.in(view) == CatalogScalar.REVIVALS.in(catalog);
   }
 
   /** The update then rests on the list, so it runs again if another has changed that. */

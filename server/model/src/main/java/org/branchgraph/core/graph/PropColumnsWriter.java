@@ -54,6 +54,9 @@ public final class PropColumnsWriter {
   private int idFrom;
   private int idTo;
 
+  /** The branch has deleted the present entity and created it again, so nothing is inherited. */
+  private boolean isReplacement;
+
   public PropColumnsWriter(PropScan scan) {
     this.scan = scan;
     type = scan.hasType() ? scan.getTypeBytes().toByteArray() : null;
@@ -126,6 +129,9 @@ public final class PropColumnsWriter {
         }
       } else if (part == Part.PROP && record.isLive()) {
         addProp(record, order <= 0 || !scan.getOwn());
+        if (scan.getOwn() && order <= 0 && record.keyEnd == record.valueEnd) {
+          isReplacement |= Rebirth.isReplacement(record.key());
+        }
       } else if (part == Part.PROP && scan.getOwn() && order == 0 && isOfPresentEntity(record)) {
         // A delete has removed the inherited value, and so uncovers that of the new header.
         compareWithInherited(
@@ -168,8 +174,8 @@ public final class PropColumnsWriter {
   }
 
   /**
-   * A change of type copies a header's props, and nothing tells that from making the entity again.
-   * So in either case they count as the branch's own where they differ from what it inherits.
+   * A change of type copies a header's props, and so does a merge that brings an entity back. They
+   * count as the branch's own where they differ from what it inherits.
    */
   private void compareWithInherited(ByteString name, ByteString value) {
     Slice named = Slice.of(name);
@@ -194,6 +200,7 @@ public final class PropColumnsWriter {
       return;
     }
     header = array;
+    isReplacement = false;
     idFrom = record.idOffset() + Short.BYTES;
     idTo = record.partOffset();
     for (; withProps && field < record.valueEnd; field = Encoder.end(array, field)) {
@@ -264,7 +271,7 @@ public final class PropColumnsWriter {
     int valueBytes = 0;
     for (int i = 0; i < columns.size(); i++) {
       Column column = columns.get(i);
-      if (column.isInherited) {
+      if (column.isInherited && !isReplacement) {
         column.to = column.from;
       }
       valueBytes += column.to - column.from;

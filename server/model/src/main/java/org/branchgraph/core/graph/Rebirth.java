@@ -23,6 +23,7 @@ public final class Rebirth {
 
   private static final String REVIVAL = "\0revived by a merge";
   private static final String DOUBT = "\0revived, or made anew";
+  private static final String REPLACEMENT = "\0created over an inherited one";
   private static final String DELETION = "\0deleted";
 
   private static final Value OF_NAMESAKE = Value.newBuilder().setFlag(true).build();
@@ -54,6 +55,18 @@ public final class Rebirth {
 
   public static boolean isDoubt(ByteString key) {
     return key.equals(doubt(Keys.entity(key)));
+  }
+
+  /**
+   * A fourth, which says that a user has created the entity in a fork that had deleted an inherited
+   * one of its id. Its header could else pass for the copy that a change of type makes.
+   */
+  public static ByteString replacement(String id) {
+    return Keys.prop(id, REPLACEMENT);
+  }
+
+  public static boolean isReplacement(ByteString key) {
+    return key.equals(replacement(Keys.entity(key)));
   }
 
   /**

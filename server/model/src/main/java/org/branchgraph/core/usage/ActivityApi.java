@@ -41,8 +41,8 @@ public final class ActivityApi {
   private final Rpc rpc;
   private final Catalog catalog;
   private final Tabs tabs;
-  private final Canvass<TaskSearch, ActivityReport> tasks;
-  private final Canvass<UsageRequest, UsageReport> usages;
+  private final ClusterWideQuery<TaskSearch, ActivityReport> tasks;
+  private final ClusterWideQuery<UsageRequest, UsageReport> usages;
   private final JobGate gate;
 
   /**
@@ -53,9 +53,10 @@ public final class ActivityApi {
     this.catalog = catalog;
     this.tabs = tabs;
     gate = new JobGate(rpc.lane(), heap, CALLS_AT_ONCE, CALLS_WAITING);
-    tasks = new Canvass<>(rpc, lanes, TASKS, this::findHere, UsageReports::join);
+    tasks = new ClusterWideQuery<>(rpc, lanes, TASKS, this::findHere, UsageReports::join);
     usages =
-        new Canvass<>(rpc, lanes, USAGE, asked -> tabs.usage(asked, nodeName()), UsageReports::sum);
+        new ClusterWideQuery<>(
+            rpc, lanes, USAGE, asked -> tabs.usage(asked, nodeName()), UsageReports::sum);
   }
 
   public void register(Api api) {

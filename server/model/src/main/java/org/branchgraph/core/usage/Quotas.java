@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.branchgraph.api.SetQuotaRequest;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
@@ -66,9 +67,7 @@ public final class Quotas {
 
   /** Whether it counts as one of its owner's branches. A rebase's draft does not. */
   public static boolean counts(Branch branch) {
-    return branch.getDeletedAt() == 0
-        && !branch.getName().isEmpty()
-        && !branch.getOwner().isEmpty();
+    return BranchStatus.of(branch).isListed() && !branch.getOwner().isEmpty();
   }
 
   /** Lets the update give the user so many more branches, or refuses. */

@@ -35,7 +35,7 @@ public final class Tabs {
   private final Lane lane;
   private final Supplier<Stream<? extends Task>> transactions;
   private final UsageHistory history;
-  private final Map<String, Tab> byUser = new LinkedHashMap<>();
+  private final Map<String, UsageMeter> byUser = new LinkedHashMap<>();
   private final Set<Task> calls = new LinkedHashSet<>();
 
   public Tabs(Lane lane, LongSupplier unixMillis, Supplier<Stream<? extends Task>> transactions) {
@@ -44,8 +44,8 @@ public final class Tabs {
     history = new UsageHistory(lane, unixMillis);
   }
 
-  public Tab of(String user) {
-    return byUser.computeIfAbsent(user, unused -> new Tab(user, lane, history));
+  public UsageMeter of(String user) {
+    return byUser.computeIfAbsent(user, unused -> new UsageMeter(user, lane, history));
   }
 
   /** Lists work that outlasts its call, until it is done. */
@@ -58,13 +58,13 @@ public final class Tabs {
   public void closePeriod() {
     history.closePeriod(
         byUser.values().stream()
-            .map(Tab::take)
+            .map(UsageMeter::take)
             .filter(
                 each ->
                     each.getCpuSeconds() + each.getReads() + each.getCommits() + each.getBytes()
                         > 0)
             .toList(),
-        byUser.values().stream().flatMap(tab -> tab.takeSlowest().stream()).toList());
+        byUser.values().stream().flatMap(meter -> meter.takeSlowest().stream()).toList());
   }
 
   /** Loads what this one of so many lanes had served before the node started, and stores more. */
@@ -85,28 +85,28 @@ public final class Tabs {
       Q request,
       Deadline deadline,
       Function<Deadline, R> work) {
-    Tab tab = of(user);
+    UsageMeter meter = of(user);
     Call call = new Call(new Task.Label(user, lane.nanos()), method);
     Deadline watched =
         deadline.abandonedWhen(() -> call.cancelled != null || deadline.abandoned().getAsBoolean());
     calls.add(call);
-    Promise<R> result = tab.stopwatch().spawn(() -> work.apply(watched));
+    Promise<R> result = meter.stopwatch().spawn(() -> work.apply(watched));
     result.settle();
     calls.remove(call);
 
     // A watch waits on purpose.
     if (!(request instanceof LogRequest log && log.getFollow())) {
-      tab.answered(call, call.label.beganNanos);
+      meter.answered(call, call.label.beganNanos);
     }
     if (call.cancelled != null) {
       throw call.cancelled;
     }
     R reply = result.await();
-    tab.countBytes(size(request) + size(reply));
+    meter.countBytes(size(request) + size(reply));
     if (method.isSafe()) {
-      tab.countRead();
+      meter.countRead();
     } else if (reply instanceof MergeResult merge && merge.getStamp() != 0) {
-      tab.countCommit();
+      meter.countCommit();
     }
     return reply;
   }

@@ -18,11 +18,11 @@ class AgesTest {
   private static final long HOUR = 3600 * SECOND;
   private static final long START = 1000 * HOUR;
 
-  private Edition catalog = Edition.EMPTY;
+  private CatalogSnapshot catalog = CatalogSnapshot.EMPTY;
 
   @Test
   void manyGapsNeverAgeAnythingAndKeepATimeToLiveExact() {
-    change(update -> Figure.RETENTION.set(update, 24 * HOUR));
+    change(update -> CatalogScalar.RETENTION.set(update, 24 * HOUR));
     change(update -> Ages.beat(update, START));
     Branch mortal = Ages.at(catalog, START).expireIn(HOUR, Branch.newBuilder()).build();
     long now = START;
@@ -42,7 +42,7 @@ class AgesTest {
 
   @Test
   void aCatalogWithoutHeartbeatsWasLastSeenARetentionAfterItsHorizon() {
-    change(update -> Figure.RETENTION.set(update, 24 * HOUR));
+    change(update -> CatalogScalar.RETENTION.set(update, 24 * HOUR));
     change(update -> update.raiseHorizon(START));
 
     assertThat(Ages.at(catalog, START + 500 * HOUR).ago(24 * HOUR)).isEqualTo(START);

@@ -19,7 +19,6 @@ import org.branchgraph.api.QueryProblem;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Resolve;
-import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.HeapBudget;
@@ -319,10 +318,8 @@ final class BoltTransaction {
       return Map.of();
     }
     String branch = terms.branch().getRef();
-    // Earlier nodes cannot read a bookmark that lists several branches.
-    boolean listsAll = session.surroundings().clusterVersion() >= ClusterVersion.SINCE_0_4_1;
-    Bookmarks earlier = listsAll ? terms.bookmarks() : terms.bookmarks().only(branch);
-    return Map.of("bookmark", earlier.textWith(branch, stamp));
+
+    return Map.of("bookmark", terms.bookmarks().textWith(branch, stamp));
   }
 
   /** Any thread may call it, also after the end. */

@@ -44,10 +44,6 @@ record Bookmarks(Map<String, Long> stamps) {
     return stamps.getOrDefault(branchRef, 0L);
   }
 
-  Bookmarks only(String branchRef) {
-    return new Bookmarks(Map.of(branchRef, of(branchRef)));
-  }
-
   String textWith(String branchRef, long stamp) {
     Map<String, Long> all = new HashMap<>(stamps);
     all.merge(branchRef, stamp, Math::max);

@@ -251,7 +251,7 @@ final class ThreadLane implements Lane {
    */
   private void rest() {
     long period = pace.tickNanos();
-    if (ready.isEmpty() && period > 0) {
+    if (ready.isEmpty() && period > 0 && !pace.isAlert()) {
       long now = nanos();
       long left =
           pace.ticksOnBeat()
@@ -301,6 +301,9 @@ final class ThreadLane implements Lane {
     long start = nanos();
     timers.moveDue(start, ready);
     ticks.beginTurn(start, pace.ticksOnBeat() ? pace.tickNanos() : 0);
+    if (pace.isAlert()) {
+      ticks.releaseHeld();
+    }
     for (Runnable task = next(); task != null; task = next()) {
       task.run();
       if (nanos() - start > TURN_NANOS) {

@@ -27,6 +27,11 @@ final class TickQueues {
     (betweenTicks ? held : ready).add(task);
   }
 
+  /** Starts the requests that are held, without waiting for the tick. */
+  void releaseHeld() {
+    move(held, ready);
+  }
+
   void atEndOfTick(Runnable task) {
     closing.add(task);
   }

@@ -61,7 +61,7 @@ class RoutingTest {
 
   @Test
   void aNodeWithAllOfItKeepsTheDriverThoughItLacksTheCatalog() {
-    var holdsAll = new Surroundings(false, true, List.of(), List.of(FAR), Fallbacks.Cut.NONE, 0);
+    var holdsAll = new Surroundings(false, true, List.of(), List.of(FAR), Fallbacks.Cut.NONE);
     assertThat(nodesFor("WRITE", near.table(STRONG_READ, holdsAll, List.of())))
         .isEqualTo(only(NEAR));
     near.requireWorthWaiting(STRONG_READ, holdsAll);
@@ -164,7 +164,7 @@ class RoutingTest {
 
   private static Surroundings side(boolean lacksCatalog, boolean hasShards, String... others) {
     var cut = new Fallbacks.Cut(List.of(others), hasShards);
-    return new Surroundings(false, lacksCatalog, List.of(), cut.beyond(), cut, 0);
+    return new Surroundings(false, lacksCatalog, List.of(), cut.beyond(), cut);
   }
 
   private static List<String> only(String node) {

@@ -115,7 +115,7 @@ final class ScriptedFrontend implements Frontend, Frontend.Stream {
 
   @Override
   public Surroundings surroundings(int branch) {
-    return new Surroundings(false, false, List.of(), List.of(), Fallbacks.Cut.NONE, 0);
+    return new Surroundings(false, false, List.of(), List.of(), Fallbacks.Cut.NONE);
   }
 
   @Override

@@ -22,7 +22,7 @@ class SharedTableTest {
   @Test
   void aRefusedWeakReadLeavesAnotherDriversWritesOnThisSide() {
     var cut = new Fallbacks.Cut(List.of("127.0.0.1:7410"), true);
-    var around = new Surroundings(false, false, List.of(), cut.beyond(), cut, 0);
+    var around = new Surroundings(false, false, List.of(), cut.beyond(), cut);
     var inWriteMode =
         new Terms(
             "main",

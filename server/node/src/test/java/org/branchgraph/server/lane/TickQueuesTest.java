@@ -45,6 +45,18 @@ class TickQueuesTest {
   }
 
   @Test
+  void aRequestThatIsReleasedEarlyIsStillLoggedOnTheTick() {
+    turn(0, PERIOD);
+    ticks.onTick(request("early"));
+    ticks.releaseHeld();
+    turn(3, PERIOD);
+    assertThat(ran).containsExactly("early");
+
+    turn(8, PERIOD);
+    assertThat(ran).containsExactly("early", "logs early");
+  }
+
+  @Test
   void nothingWaitsOnceTheLaneNoLongerGathers() {
     turn(0, PERIOD);
     ticks.onTick(() -> ran.add("request"));

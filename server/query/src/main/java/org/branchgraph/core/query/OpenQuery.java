@@ -299,11 +299,11 @@ final class OpenQuery {
   }
 
   private <T> T onWorker(Supplier<T> work, long bytes) {
-    QueryError.checking(() -> transaction.work().take(bytes));
+    QueryError.checking(() -> transaction.requestBudget().take(bytes));
     Deadline deadline = transaction.deadline();
     Supplier<T> outcome =
         deadline.lane().offload(() -> attempt(work)).await(deadline, "the query to be planned");
-    transaction.work().giveBack(bytes);
+    transaction.requestBudget().giveBack(bytes);
     return outcome.get();
   }
 

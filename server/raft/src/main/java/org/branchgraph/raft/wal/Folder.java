@@ -15,6 +15,11 @@ public interface Folder {
     /** Reads that many bytes, or as many as the file has, into a buffer on the heap. */
     ByteBuffer read(long offset, int length) throws IOException;
 
+    /** As {@link #read} from the start, but it may fill and return the spare buffer. */
+    default ByteBuffer readStart(int length, ByteBuffer spare) throws IOException {
+      return read(0, length);
+    }
+
     void write(long offset, ByteBuffer bytes) throws IOException;
 
     /** Makes its contents durable, but not its name. */

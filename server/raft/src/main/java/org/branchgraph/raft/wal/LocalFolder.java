@@ -31,8 +31,17 @@ public record LocalFolder(Path path, Tallies tallies, boolean isOnlyCopy) implem
 
     @Override
     public ByteBuffer read(long offset, int length) throws IOException {
+      return read(offset, length, ByteBuffer.allocate(0));
+    }
+
+    @Override
+    public ByteBuffer readStart(int length, ByteBuffer spare) throws IOException {
+      return read(0, length, spare);
+    }
+
+    private ByteBuffer read(long offset, int length, ByteBuffer spare) throws IOException {
       try {
-        return Disk.read(channel, offset, length);
+        return Disk.read(channel, offset, length, spare);
       } catch (ClosedChannelException e) {
         throw e;
       } catch (IOException e) {

@@ -15,6 +15,14 @@ final class LogRecovery {
   private long usedBytes;
   private @Nullable Batch last;
 
+  /**
+   * The buffer that holds the last batch, and one for the next segment. A log may have gigabytes,
+   * and new memory for each segment would take most of a restart's time.
+   */
+  private ByteBuffer held = ByteBuffer.allocate(0);
+
+  private ByteBuffer spare = ByteBuffer.allocate(0);
+
   LogRecovery(Wal.Reader reader) {
     this.reader = reader;
   }
@@ -29,7 +37,7 @@ final class LogRecovery {
 
   /** Reads no further than the limit, and returns where the last good batch ends. */
   int replay(int number, Segment segment, int limit) throws IOException {
-    ByteBuffer bytes = segment.file().read(0, limit);
+    ByteBuffer bytes = segment.file().readStart(limit, spare);
     int offset = Segment.HEADER_BYTES;
     while (Header.isAt(bytes, offset, segment.salt())) {
       Header header = Header.at(bytes, offset);
@@ -47,6 +55,12 @@ final class LogRecovery {
               segment, offset, bytes.slice(offset, WriteBatch.HEADER_BYTES + header.bodyBytes()));
       offset = body + header.bodyBytes();
       replayRecords(number, bytes, body, offset);
+    }
+    if (offset > Segment.HEADER_BYTES) {
+      spare = held;
+      held = bytes;
+    } else {
+      spare = bytes;
     }
     usedBytes += offset;
     for (int later = offset + 1; later < bytes.limit(); later++) {

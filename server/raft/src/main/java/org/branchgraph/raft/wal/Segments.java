@@ -13,6 +13,13 @@ import java.util.random.RandomGenerator;
 /** The log's files: numbered segments in use, and spares that are ready to be the next. */
 final class Segments implements Closeable {
   private static final int SPARES_AHEAD_MAX = 8;
+
+  /**
+   * After a segment whose mean batch was larger, as in a sync, none is laid out. That would double
+   * the bytes written, to save each of few syncs a change of metadata.
+   */
+  private static final int BULK_BATCH_BYTES = 64 << 10;
+
   private static final String IN_USE = ".wal";
   private static final String SPARE = ".spare";
 
@@ -27,6 +34,8 @@ final class Segments implements Closeable {
 
   /** Rises whenever the log outruns its spares. */
   private volatile int sparesWanted = 1;
+
+  private int headBatches;
 
   Segments(Folder folder, int segmentBytes, int sparesMax, RandomGenerator salts) {
     this.sparesMax = sparesMax;
@@ -64,19 +73,24 @@ final class Segments implements Closeable {
     return inUse;
   }
 
-  /** The segment with that number, which is begun if it is the next. One writer at a time. */
+  /** The segment for a batch, which is begun if it is the next. One writer at a time. */
   Segment forWriting(int number) throws IOException {
     Segment segment = inUse.get(number);
     if (segment == null) {
-      Segment spare = spares.poll();
+      boolean bulk = headBatches > 0 && headBatches < segmentBytes / BULK_BATCH_BYTES;
+      headBatches = 0;
+      sparesWanted = bulk ? 1 : sparesWanted;
+      // The last spare stays for when the batches are small again.
+      Segment spare = bulk && spares.size() <= 1 ? null : spares.poll();
       if (spare == null) {
-        sparesWanted = Math.min(2 * sparesWanted, Math.min(sparesMax, SPARES_AHEAD_MAX));
-        // There is no time to lay it out, so it grows as it is written.
+        sparesWanted = bulk ? 1 : Math.min(2 * sparesWanted, Math.min(sparesMax, SPARES_AHEAD_MAX));
+        // It grows as it is written.
         spare = Segment.create(folder, spareName(), newSalt(), 0);
       }
       segment = spare.renamed(String.format(Locale.ROOT, "%010d%s", number, IN_USE));
       inUse.put(number, segment);
     }
+    headBatches++;
     return segment;
   }
 

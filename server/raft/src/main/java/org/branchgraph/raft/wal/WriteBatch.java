@@ -9,6 +9,11 @@ final class WriteBatch {
   private static final int KEPT_BYTES_MAX = 4 << 20;
   private static final int FIRST_BYTES = 64 << 10;
 
+  /** A larger buffer is dropped after so many batches in a row that fill under an eighth of it. */
+  private static final int AMPLE_TIMES_MAX = 16;
+
+  private static final int AMPLE_RATIO = 8;
+
   /** The header of a batch that was read back. */
   record Header(long sequence, int bodyBytes, int bodyChecksum) {
     static boolean isAt(ByteBuffer segment, int offset, int salt) {
@@ -25,6 +30,7 @@ final class WriteBatch {
   }
 
   private ByteBuffer bytes = ByteBuffer.allocate(FIRST_BYTES).position(HEADER_BYTES);
+  private int ampleTimes;
 
   int size() {
     return bytes.position();
@@ -59,7 +65,10 @@ final class WriteBatch {
   }
 
   void clear() {
-    if (bytes.capacity() > KEPT_BYTES_MAX) {
+    // Growing again for each of many large batches would hold up all writers.
+    boolean ample = bytes.capacity() > KEPT_BYTES_MAX && size() < bytes.capacity() / AMPLE_RATIO;
+    ampleTimes = ample ? ampleTimes + 1 : 0;
+    if (ampleTimes == AMPLE_TIMES_MAX) {
       bytes = ByteBuffer.allocate(FIRST_BYTES);
     }
     bytes.position(HEADER_BYTES);

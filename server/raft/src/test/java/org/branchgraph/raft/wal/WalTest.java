@@ -32,6 +32,24 @@ class WalTest {
   }
 
   @Test
+  void noSegmentIsLaidOutWhileBatchesAreLarge() throws IOException {
+    try (Wal wal = open()) {
+      write(wal, 0, 1 << 20);
+      wal.prepareSpares();
+      for (int i = 1; i < 40; i++) {
+        write(wal, i, 1 << 20);
+        assertThat(wal.lacksSpares()).isFalse();
+      }
+      for (int i = 40; i < 600; i++) {
+        write(wal, i, 20_000);
+      }
+      assertThat(wal.lacksSpares()).isTrue();
+    }
+    open().close();
+    assertThat(recovered).hasSize(600).isSorted();
+  }
+
+  @Test
   void aTornLastWriteIsDroppedAndTheLogGoesOn() throws IOException {
     long torn;
     try (Wal wal = open()) {
@@ -46,6 +64,23 @@ class WalTest {
     }
     open().close();
     assertThat(recovered).containsExactly(1, 4);
+  }
+
+  @Test
+  void theLastBatchSurvivesTheReadingOfALaterSegmentThatHasNone() throws IOException {
+    int whole = 0;
+    long torn;
+    try (Wal wal = open()) {
+      while (wal.headSegment() < 4) {
+        write(wal, whole++, 1 << 20);
+      }
+      torn = wal.append(record(-1, 8_000_000));
+      wal.sync(torn);
+    }
+    flip(torn + 5000);
+    open().close();
+    open().close();
+    assertThat(recovered).containsExactlyElementsOf(IntStream.range(0, whole).boxed().toList());
   }
 
   @Test

@@ -15,6 +15,10 @@ import org.branchgraph.core.runtime.Pace;
  * The header of a call or its answer: {@code type(1) lane(1) call(8) code(4) slot(4) patience(4)
  * urgency(1)}. The code is a request's method, or a failure's kind. The patience is how long the
  * caller waits, in milliseconds.
+ *
+ * <p>Earlier releases number the kinds in two ways, so a failure's code is in its receiver's. From
+ * 0.7.0 on, its patience also holds the kind's present number plus one, which needs no knowledge of
+ * the peer.
  */
 record Frame(
     byte type,
@@ -29,6 +33,9 @@ record Frame(
   static final byte FAILURE = 2;
   static final int BYTES = 23;
   private static final List<Pace.Urgency> URGENCIES = List.of(Pace.Urgency.values());
+  private static final List<Failure.Kind> KINDS = List.of(Failure.Kind.values());
+  private static final List<Failure.Kind> KINDS_OF_0_4_1 =
+      KINDS.stream().filter(kind -> kind != Failure.Kind.NO_REPLICA).toList();
 
   static Frame of(byte[] frame) {
     ByteBuffer in = ByteBuffer.wrap(frame);
@@ -57,17 +64,27 @@ record Frame(
     return new Frame(REPLY, callerLane, call, 0, slot, 0, urgency).with(body);
   }
 
-  byte[] reply(Failure failure) {
+  /**
+   * @param toOldNumbering whether the caller may number the kinds as release 0.4.1 does
+   */
+  byte[] reply(Failure failure, boolean toOldNumbering) {
     byte[] message = failure.getMessage().getBytes(UTF_8);
-    @SuppressWarnings("EnumOrdinal") // The order of the kinds is part of the wire format.
-    Frame header = new Frame(FAILURE, callerLane, call, failure.kind().ordinal(), slot, 0, urgency);
+    Failure.Kind kind = failure.kind();
+    int callersCode =
+        toOldNumbering
+            ? KINDS_OF_0_4_1.indexOf(kind == Failure.Kind.NO_REPLICA ? Failure.Kind.CUT_OFF : kind)
+            : KINDS.indexOf(kind);
+    Frame header =
+        new Frame(FAILURE, callerLane, call, callersCode, slot, KINDS.indexOf(kind) + 1, urgency);
     return header.start(message.length).put(message).array();
   }
 
-  @SuppressWarnings("EnumOrdinal")
-  Failure failure(byte[] frame) {
-    String message = new String(frame, BYTES, frame.length - BYTES, UTF_8);
-    return Failure.Kind.values()[code].because(message);
+  Failure failure(byte[] frame, boolean fromOldNumbering) {
+    Failure.Kind kind =
+        patienceMillis > 0
+            ? KINDS.get(patienceMillis - 1)
+            : (fromOldNumbering ? KINDS_OF_0_4_1 : KINDS).get(code);
+    return kind.because(new String(frame, BYTES, frame.length - BYTES, UTF_8));
   }
 
   private ByteBuffer start(int bodyBytes) {

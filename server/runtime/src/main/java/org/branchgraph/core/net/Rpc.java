@@ -64,6 +64,7 @@ public final class Rpc {
   private final Long2ObjectMap<Call<?>> calls = new SteadyMap<>();
   private final Relays relays;
   private BooleanSupplier upgradeIsFinished = () -> false;
+  private Predicate<String> numbersKindsTheOldWay = _ -> false;
   private boolean peersAreNew;
   private long lastCall;
 
@@ -94,6 +95,11 @@ public final class Rpc {
   /** Once that says yes, calls may be {@link Pace.Urgency#PIPELINED}. */
   public void namePipelinedCallsOnce(BooleanSupplier allNodesKnowThem) {
     upgradeIsFinished = allNodesKnowThem;
+  }
+
+  /** Names the peers that may run release 0.4.1; see {@link Frame}. */
+  public void useOldFailureCodesWith(Predicate<String> nodes) {
+    numbersKindsTheOldWay = nodes;
   }
 
   public Lane lane() {
@@ -250,7 +256,9 @@ public final class Rpc {
               network.sendToLane(
                   node,
                   header.callerLane(),
-                  failure == null ? header.reply(done.await()) : header.reply(failure));
+                  failure == null
+                      ? header.reply(done.await())
+                      : header.reply(failure, numbersKindsTheOldWay.test(node)));
             });
   }
 
@@ -262,7 +270,7 @@ public final class Rpc {
     if (header.type() == Frame.REPLY) {
       call.complete(frame);
     } else {
-      call.result().fail(header.failure(frame));
+      call.result().fail(header.failure(frame, numbersKindsTheOldWay.test(call.node())));
     }
   }
 

@@ -50,6 +50,9 @@ public final class Pace {
   /** Long enough for the answer, and for the request that follows it. */
   private static final long HURRY_NANOS = 20_000_000;
 
+  /** From a prepare until the next on a busy entity, whose turn takes five round trips. */
+  private static final long ALERT_NANOS = 16_000_000;
+
   /** What is known of whoever awaits a request. Ordinals are on the wire. */
   public enum Urgency {
     /** The cluster's own work, which neither starts nor ends the gathering. */
@@ -67,6 +70,8 @@ public final class Pace {
   private final LongSupplier clock;
   private final LongSupplier idle;
   private int contended;
+  private int leaseWaits;
+  private long alertUntilNanos = Long.MIN_VALUE;
   private long sampledNanos;
   private long sampledIdleNanos;
   private double busyShare;
@@ -145,6 +150,27 @@ public final class Pace {
     contended--;
   }
 
+  public void beginLeaseWait() {
+    leaseWaits++;
+  }
+
+  public void endLeaseWait() {
+    leaseWaits--;
+  }
+
+  /** Whoever queues for its entities may do so on another shard, where this lane cannot see it. */
+  public void noteStrongPrepare() {
+    alertUntilNanos = clock.getAsLong() + ALERT_NANOS;
+  }
+
+  /**
+   * Whether it takes each packet as it comes, though its entries still wait for the beat. A strong
+   * transaction keeps others out for a dozen hops, each of which would otherwise wait for a tick.
+   */
+  public boolean isAlert() {
+    return leaseWaits > 0 || clock.getAsLong() < alertUntilNanos;
+  }
+
   public boolean gathers() {
     return gathers(clock.getAsLong());
   }
@@ -167,7 +193,7 @@ public final class Pace {
    * filling could not finish them all before its entry is due.
    */
   public boolean holdsRequests() {
-    return pipelined && !filling && ticksOnBeat();
+    return pipelined && !filling && ticksOnBeat() && !isAlert();
   }
 
   /** How far apart its wake-ups are to be; 0 if it wakes for each event. */

@@ -73,6 +73,14 @@ public final class Pacer {
     requestedNanos = paidUntilNanos - MEMORY_NANOS;
   }
 
+  /**
+   * The floor of a node that works on behalf of so many. Where a few nodes do a large cluster's
+   * job, their own floors would make it take the longer the larger the cluster is.
+   */
+  public static double coresMinFor(int nodes) {
+    return Math.min(1, CORES_MIN * nodes);
+  }
+
   /** Notes a client's request, or a call that is made for one. */
   public void noteRequest() {
     long now = clock.nanos();
@@ -135,7 +143,11 @@ public final class Pacer {
    * commits, and waits until that is paid for.
    */
   public void rest(Lane lane, long workNanos) {
-    long millis = charge(0, workNanos, 0) / MILLISECOND;
+    rest(lane, 0, workNanos);
+  }
+
+  private void rest(Lane lane, double coresMin, long workNanos) {
+    long millis = charge(0, workNanos, coresMin) / MILLISECOND;
     if (millis > 0) {
       lane.sleep(millis);
     }
@@ -146,7 +158,12 @@ public final class Pacer {
    * in how long they take.
    */
   public <T> T spend(Lane lane, long workNanos, Supplier<T> call) {
-    rest(lane, workNanos);
+    return spend(lane, 0, workNanos, call);
+  }
+
+  /** As the other, for a job that takes at least this many cores, up to one. */
+  public <T> T spend(Lane lane, double coresMin, long workNanos, Supplier<T> call) {
+    rest(lane, coresMin, workNanos);
     long began = clock.nanos();
     try {
       return call.get();

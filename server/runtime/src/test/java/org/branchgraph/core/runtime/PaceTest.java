@@ -101,6 +101,24 @@ class PaceTest {
     }
   }
 
+  @Test
+  void aLaneIsAlertOnlyDuringALeaseWaitAndJustAfterAStrongPrepareAndKeepsItsBeat() {
+    serve(10, 0);
+    pace.beginLeaseWait();
+    serve(10, 0);
+    assertThat(pace.isAlert()).isTrue();
+    assertThat(pace.holdsRequests()).isFalse();
+    assertThat(pace.ticksOnBeat()).isTrue();
+    pace.endLeaseWait();
+    assertThat(pace.isAlert()).isFalse();
+
+    pace.noteStrongPrepare();
+    nanos += 10_000_000;
+    assertThat(pace.isAlert()).isTrue();
+    nanos += 10_000_000;
+    assertThat(pace.holdsRequests()).isTrue();
+  }
+
   /** So many requests each millisecond, for a quarter of a second. */
   private void serve(int patient, int hurried) {
     for (int millis = 0; millis < 250; millis++) {

@@ -22,11 +22,14 @@ public final class CommitService {
     rpc.serve(COMMITS, (shard, query) -> read(replicas.get(shard), store, query, rpc.lane()));
   }
 
-  /** Waits. The replica must lead, and need not hold any of the layer any more. */
+  /**
+   * Waits. Any replica answers that has all of the layer's commits up to the query's end. So does
+   * one that holds none of the layer any more, since its journal can get no more of them.
+   */
   public static IndexedCommits read(Replica replica, Store store, CommitsQuery query, Lane lane) {
     int layer = query.getLayer();
-    replica.requireLeader();
-    long term = replica.status(layer).getTerm();
+    int restores = replica.restores();
+    requireSameJournal(replica, restores);
     long first = Keys.firstPosition(layer);
     long from = Math.max(0, replica.shard().getFrom() - first);
     long to = Math.min(Spans.HASHES, replica.shard().getTo() - first);
@@ -35,16 +38,19 @@ public final class CommitService {
     }
     CommitIndex index = new CommitIndex(store, new MetaKeys(replica.id()));
     IndexedCommits.Builder answer = lane.offload(() -> index.read(query)).await();
-    ReplicaStatus status = replica.status(layer);
-    // A replica that led throughout has not had its journal replaced by a snapshot.
-    if (term != status.getTerm()) {
-      throw WRONG_REPLICA.because("the leader of shard " + replica.id() + " has changed");
-    }
+    requireSameJournal(replica, restores);
     return answer
-        .setStatus(status)
+        .setStatus(replica.status(layer))
         .setForgottenUntil(
             Math.max(
                 replica.horizon().getJournal() - 1, replica.state().progress().getIndexedSince()))
         .build();
+  }
+
+  /** A snapshot replaces the journal, and the removal of a replica erases it. */
+  private static void requireSameJournal(Replica replica, int restores) {
+    if (!replica.hasState() || replica.restores() != restores) {
+      throw WRONG_REPLICA.because("this replica of shard " + replica.id() + " is catching up");
+    }
   }
 }

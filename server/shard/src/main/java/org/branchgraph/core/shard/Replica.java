@@ -355,10 +355,6 @@ public final class Replica implements StateMachine {
     return state.stages.committed(layer).stream().anyMatch(each -> each.stage().getStamp() > since);
   }
 
-  public static Failure draining() {
-    return Failure.Kind.UNAVAILABLE.because("a large commit is still being stored; try again");
-  }
-
   /** The stamp up to which the store itself has all that was committed, prepares aside. */
   public long drainedUntil() {
     return state.stages.committed(0).stream()
@@ -537,11 +533,7 @@ public final class Replica implements StateMachine {
   }
 
   public boolean holds(long position) {
-    return holds(shard(), position);
-  }
-
-  public static boolean holds(Shard shard, long position) {
-    return position >= shard.getFrom() && position < shard.getTo();
+    return ShardState.holds(shard(), position);
   }
 
   public void requireHolds(long position) {

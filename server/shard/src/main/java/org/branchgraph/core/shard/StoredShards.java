@@ -31,7 +31,7 @@ public final class StoredShards {
             .setCeiling(stamp)
             .setVersion(clusterVersion));
     long position = Keys.position(layer, first.getKey());
-    if (Replica.holds(shard, position)) {
+    if (ShardState.holds(shard, position)) {
       StoredValues.put(batch, layer, first, stamp);
     }
     store.write(batch);

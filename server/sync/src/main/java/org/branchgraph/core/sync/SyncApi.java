@@ -16,6 +16,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.JobGate;
 import org.branchgraph.core.shard.route.Router;
@@ -23,13 +24,13 @@ import org.branchgraph.core.sync.backup.Restorer;
 import org.branchgraph.core.sync.chunk.ChunkFormat;
 import org.branchgraph.core.sync.chunk.Retries;
 import org.branchgraph.core.sync.lineage.Runs;
-import org.branchgraph.core.sync.receive.Bookings;
 import org.branchgraph.core.sync.receive.ChunkInbox;
+import org.branchgraph.core.sync.receive.DeliveryDriver;
+import org.branchgraph.core.sync.receive.DeliveryTransitions;
 import org.branchgraph.core.sync.receive.PartnerReports;
 import org.branchgraph.core.sync.receive.Pruning;
 import org.branchgraph.core.sync.receive.RestoreRoom;
 import org.branchgraph.core.sync.receive.RunPlaces;
-import org.branchgraph.core.sync.receive.Settler;
 import org.branchgraph.core.sync.receive.Spreader;
 import org.branchgraph.core.sync.receive.UnfinishedLoads;
 import org.branchgraph.core.sync.send.GlobMatching;
@@ -78,7 +79,7 @@ public final class SyncApi {
                 update ->
                     UnfinishedLoads.giveUp(
                         update,
-                        new Bookings(router.lane(), clock, caller, update, 0),
+                        new DeliveryTransitions(router.rpc(), clock, caller, update, 0),
                         request.getId())));
     api.serve(
         SyncSourceGrpc.getCutChunksMethod(),
@@ -163,12 +164,18 @@ public final class SyncApi {
             // A carrier tries the way, which is open however busy this node or the catalog is.
             return ApplyResult.getDefaultInstance();
           }
-          return gate.pass(
-              List.of(origin, ChunkFormat.firstBranch(request)),
-              deadline,
-              () ->
-                  new ChunkInbox(catalog, clock, router, reader, heap, caller)
-                      .apply(origin, paidFor(request, rpc), deadline));
+          long arrived = rpc.lane().nanos();
+          // A call that began any later would likely write its chunks and then run out of time.
+          Deadline latestStart = deadline.halfWithin(Long.MAX_VALUE);
+          ApplyResult result =
+              gate.pass(
+                  List.of(origin, ChunkFormat.firstBranch(request)),
+                  latestStart,
+                  () ->
+                      new ChunkInbox(catalog, clock, router, reader, heap, caller)
+                          .apply(origin, paidFor(request, rpc), deadline));
+          int millis = (int) ((rpc.lane().nanos() - arrived) / 1_000_000);
+          return result.toBuilder().setMillis(millis).build();
         });
     api.serve(
         SyncTargetGrpc.getSpreadMethod(),
@@ -181,7 +188,7 @@ public final class SyncApi {
           new Spreader(rpc, catalog, origin, deadline).spread(request.getRunsList());
           var inbox = new ChunkInbox(catalog, clock, router, reader, heap, caller);
           var places = new RunPlaces(catalog, inbox, origin, deadline);
-          return SpreadResult.newBuilder().addAllPlaces(places.of(request.getPlacedList())).build();
+          return SpreadResult.newBuilder().addAllPlaces(places.of(request)).build();
         });
     api.serve(
         SyncTargetGrpc.getSettleMethod(),
@@ -192,7 +199,8 @@ public final class SyncApi {
               request,
               deadline,
               () ->
-                  new Settler(catalog, clock, router, views, reader, heap, caller, origin, deadline)
+                  new DeliveryDriver(
+                          catalog, clock, router, views, reader, heap, caller, origin, deadline)
                       .settle(request));
         });
     api.serve(

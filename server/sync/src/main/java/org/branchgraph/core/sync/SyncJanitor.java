@@ -15,7 +15,7 @@ import org.branchgraph.core.sync.backup.Freeze;
 import org.branchgraph.core.sync.lineage.Copies;
 import org.branchgraph.core.sync.lineage.KeptBases;
 import org.branchgraph.core.sync.receive.Arrival;
-import org.branchgraph.core.sync.receive.Bookings;
+import org.branchgraph.core.sync.receive.DeliveryTransitions;
 import org.branchgraph.core.sync.send.ShardMarker;
 
 /**
@@ -51,11 +51,12 @@ public final class SyncJanitor {
     catalog.change(
         router.lane().deadline(PERIOD_MILLIS),
         update -> {
-          Bookings bookings = new Bookings(router.lane(), clock, Caller.SYSTEM, update, 0);
+          DeliveryTransitions transitions =
+              new DeliveryTransitions(router.rpc(), clock, Caller.SYSTEM, update, 0);
           long abandoned = Ages.at(update.unguarded(), now).ago(DELIVERY_KEPT);
           for (Arrival arrival : Arrival.under(update.unguarded(), "")) {
             if (arrival.delivery().getOpenedAt() < abandoned) {
-              bookings.drop(arrival);
+              transitions.drop(arrival);
             }
           }
           sweepCopies(update, now);

@@ -7,9 +7,9 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.Change;
 import org.branchgraph.core.cluster.GroupChanges;
@@ -79,7 +79,9 @@ record Assignments(String self) {
 
   boolean isInTheWay(CatalogView view, Tenancy tenancy) {
     return candidates(view).stream()
-        .filter(group -> group.getId() == tenancy.getGroup() || Tenancies.overlap(tenancy, group))
+        .filter(
+            group ->
+                group.getId() == tenancy.getGroup() || StoreRangeOwners.overlap(tenancy, group))
         .anyMatch(group -> wanted(view, group) != null);
   }
 
@@ -123,6 +125,6 @@ record Assignments(String self) {
   }
 
   private static boolean isDropped(CatalogView view, int id) {
-    return id <= Figure.LAST_SHARD_ID.in(view) && !GroupChanges.makes(view, id);
+    return id <= CatalogScalar.LAST_SHARD_ID.in(view) && !GroupChanges.makes(view, id);
   }
 }

@@ -10,12 +10,12 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
 import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Delta;
 import org.branchgraph.core.catalog.Draft;
-import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.cluster.GroupChanges;
@@ -55,7 +55,7 @@ public final class Hosting {
   private final Replication replication;
   private final CatalogService catalog;
   private final IntFunction<Site> sites;
-  private final Tenancies tenancies;
+  private final StoreRangeOwners rangeOwners;
   private final Vacancies vacancies;
   private final Assignments assignments;
   private final OpenReplicas open;
@@ -77,11 +77,11 @@ public final class Hosting {
     this.sites = sites;
     Farewells farewells = new Farewells(lane, sites, this::reconcileSoon);
     vacancies = new Vacancies(lane, store);
-    tenancies = new Tenancies(store, vacancies);
+    rangeOwners = new StoreRangeOwners(store, vacancies);
     assignments = new Assignments(self);
-    open = new OpenReplicas(lane, store, replication, sites, tenancies, farewells);
-    removal = new ReplicaRemoval(lane, parts.setAside(), assignments, tenancies, open, farewells);
-    tenancies.all().forEach(tenancy -> underRepair.add(tenancy.getGroup()));
+    open = new OpenReplicas(lane, store, replication, sites, rangeOwners, farewells);
+    removal = new ReplicaRemoval(lane, parts.setAside(), assignments, rangeOwners, open, farewells);
+    rangeOwners.all().forEach(tenancy -> underRepair.add(tenancy.getGroup()));
     rounds = new Batcher<>(lane, unused -> reconcile());
     parts
         .rpc()
@@ -121,9 +121,9 @@ public final class Hosting {
               group,
               Charter.MAIN_ID,
               Records.header(Keys.ROOT, "Root", List.of()),
-              (int) Figure.VERSION_LOGGED.in(first));
+              (int) CatalogScalar.VERSION_LOGGED.in(first));
         }
-        tenancies.add(group, member);
+        rangeOwners.add(group, member);
       }
     }
     catalog.adopt(charter);
@@ -163,15 +163,15 @@ public final class Hosting {
   }
 
   private void noteBirth(Shard child) {
-    Tenancy parent = tenancies.of(child.getParent());
-    if (parent != null && tenancies.of(child.getId()) == null) {
-      tenancies.addChild(child, parent);
+    Tenancy parent = rangeOwners.of(child.getParent());
+    if (parent != null && rangeOwners.of(child.getId()) == null) {
+      rangeOwners.addChild(child, parent);
       open.noteBirth();
     }
   }
 
   public @Nullable Tenancy tenancy(int group) {
-    return tenancies.of(group);
+    return rangeOwners.of(group);
   }
 
   /** Waits until they have followed this node's copy of the catalog, and are open. */
@@ -180,7 +180,7 @@ public final class Hosting {
       throw UNAVAILABLE.because("node " + self + " is starting");
     }
     rounds.submit(DONE).await();
-    return tenancies.all().stream().filter(each -> open.contains(each.getGroup())).toList();
+    return rangeOwners.all().stream().filter(each -> open.contains(each.getGroup())).toList();
   }
 
   /** The groups whose replicas here gave up damaged state before the start, and still lack it. */
@@ -205,7 +205,7 @@ public final class Hosting {
     boolean behind = !registered;
     List<Tenancy> kept = removal.followHistory(view);
     List<Tenancy> unwanted = new ArrayList<>();
-    for (Tenancy tenancy : tenancies.all()) {
+    for (Tenancy tenancy : rangeOwners.all()) {
       Shard row = PlacedGroups.get(view, tenancy.getGroup());
       if (open.contains(tenancy.getGroup())
           && row != null
@@ -225,13 +225,13 @@ public final class Hosting {
     removal.dismiss(view, unwanted);
     for (Shard group : assignments.candidates(view)) {
       Member wanted = assignments.wanted(view, group);
-      if (registered && wanted != null && tenancies.of(group.getId()) == null) {
+      if (registered && wanted != null && rangeOwners.of(group.getId()) == null) {
         if (group.getId() == CatalogMachine.GROUP && assignments.isRevivedHere(group)) {
           // It starts from this node's copy, and so needs no earlier replica.
-          tenancies.add(group, group.getRevivedFrom());
+          rangeOwners.add(group, group.getRevivedFrom());
           behind = true;
-        } else if (tenancies.isVacant(group)) {
-          tenancies.add(group, wanted);
+        } else if (rangeOwners.isVacant(group)) {
+          rangeOwners.add(group, wanted);
         } else {
           behind = true;
         }
@@ -253,7 +253,7 @@ public final class Hosting {
     flush(lane, store);
     open.close(group.getId());
     sites.apply(group.getId()).refound(group);
-    tenancies.handTo(tenancy, group);
+    rangeOwners.handTo(tenancy, group);
     open.noteBirth();
     LOG.warn("Revived {} from this node's replica alone", PlacedGroups.name(group.getId()));
   }
@@ -274,7 +274,7 @@ public final class Hosting {
                 })
             .await();
     if (to < tenancy.getTo()) {
-      tenancies.shrink(tenancy, to);
+      rangeOwners.shrink(tenancy, to);
     }
     return to <= row.getTo();
   }

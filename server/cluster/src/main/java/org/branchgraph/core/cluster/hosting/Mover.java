@@ -58,6 +58,7 @@ public final class Mover {
   private static final long BIRTH_MILLIS = 50;
 
   private static final long BIRTH_POLL_MILLIS = 2;
+  private static final long ELECTION_MILLIS = 20;
   private static final long PERIOD_MILLIS = 500;
   private static final long ALL_PERIOD_MILLIS = 10_000;
   private static final long STEP_MILLIS = 5000;
@@ -91,7 +92,7 @@ public final class Mover {
     catalog = service.on(lane);
     service.watch(
         List.of(GroupChanges.TABLE, CatalogTable.SHARDS, CatalogTable.CATALOG_GROUP),
-        () -> lane.execute(this::inspectAll));
+        () -> lane.execute(this::noteChanges));
   }
 
   public Lane lane() {
@@ -123,6 +124,23 @@ public final class Mover {
         return;
       }
       deadline.backOff(tries, failure);
+    }
+  }
+
+  /** A change may wait for a leader that is being elected here: of a child, or after a move. */
+  private void noteChanges() {
+    inspectAll();
+    String self = site.rpc().self();
+    CatalogView view = catalog.view();
+    if (view.rows(GroupChanges.TABLE, "").values().stream()
+        .anyMatch(
+            change ->
+                change.getPartsCount() > 0
+                    && view.shard(change.getGroup()) instanceof Shard shard
+                    && shard.getMembers(0).getNode().equals(self))) {
+      for (long millis = ELECTION_MILLIS; millis < PERIOD_MILLIS; millis *= 2) {
+        lane.schedule(millis, this::inspect);
+      }
     }
   }
 
@@ -262,20 +280,50 @@ public final class Mover {
     if (!Objects.equals(change, GroupChanges.of(catalog.refresh(deadline), group.getId()))) {
       throw UNAVAILABLE.because("the split is done, or a revival has called it off");
     }
-    Split.Builder split = Split.newBuilder().setChild(GroupChanges.childOf(group, change));
-    AdminCommand adminCommand = AdminCommand.newBuilder().setSplit(split).build();
+    // All cuts follow each other at once: commits on two parts would make each wait for them.
+    long end = end(group);
+    try {
+      for (Shard child : GroupChanges.childrenOf(group, change)) {
+        if (child.getFrom() < end) {
+          splitOff(group, child, deadline);
+          end = child.getFrom();
+        }
+      }
+    } catch (Failure failure) {
+      long reached = end(group);
+      if (reached < group.getTo() && reached > change.getSplitAt()) {
+        // Those that are made must not stay out of reach for as long as the next cut fails.
+        awaitBirths(group, reached);
+        catalog.change(
+            lane.deadline(STEP_MILLIS),
+            update -> GroupChanges.listChildren(update, change, reached, clock.now()));
+      }
+      throw failure;
+    }
+    awaitBirths(group, change.getSplitAt());
+  }
+
+  /** Of its positions, by the splits that the replica here has applied. */
+  private long end(Shard group) {
+    return site.led().contains(group.getId()) && site.range(group.getId()) instanceof Shard range
+        ? range.getTo()
+        : group.getTo();
+  }
+
+  private void splitOff(Shard parent, Shard child, Deadline deadline) {
+    AdminCommand split =
+        AdminCommand.newBuilder().setSplit(Split.newBuilder().setChild(child)).build();
     site.rpc()
-        .call(site.rpc().self(), group.getId(), ShardCalls.ADMIN_COMMAND, adminCommand, deadline)
+        .call(site.rpc().self(), parent.getId(), ShardCalls.ADMIN_COMMAND, split, deadline)
         .await();
-    LOG.info("Split shard {} off shard {}", change.getChild(), group.getId());
-    awaitBirths(group, split.getChild());
+    LOG.info("Split shard {} off shard {}", child.getId(), parent.getId());
   }
 
   /**
    * Once the catalog lists the child, a replica that has not applied the split cannot be revived.
    * So the followers get a moment for that first.
    */
-  private void awaitBirths(Shard parent, Shard child) {
+  private void awaitBirths(Shard parent, long end) {
     Deadline patience = lane.deadline(BIRTH_MILLIS);
     StatusRequest question = StatusRequest.getDefaultInstance();
     for (Member member : parent.getMembersList()) {
@@ -283,7 +331,7 @@ public final class Mover {
         var status =
             site.rpc()
                 .call(member.getNode(), parent.getId(), ShardCalls.STATUS, question, patience);
-        if (status.settle() != null || status.await().getShard().getTo() <= child.getFrom()) {
+        if (status.settle() != null || status.await().getShard().getTo() <= end) {
           break;
         }
         lane.sleep(BIRTH_POLL_MILLIS);

@@ -20,7 +20,7 @@ final class OpenReplicas {
   private final Store store;
   private final Replication replication;
   private final IntFunction<Site> sites;
-  private final Tenancies tenancies;
+  private final StoreRangeOwners rangeOwners;
   private final Farewells farewells;
   private final Set<Integer> open = new HashSet<>();
 
@@ -34,13 +34,13 @@ final class OpenReplicas {
       Store store,
       Replication replication,
       IntFunction<Site> sites,
-      Tenancies tenancies,
+      StoreRangeOwners rangeOwners,
       Farewells farewells) {
     this.lane = lane;
     this.store = store;
     this.replication = replication;
     this.sites = sites;
-    this.tenancies = tenancies;
+    this.rangeOwners = rangeOwners;
     this.farewells = farewells;
   }
 
@@ -58,7 +58,7 @@ final class OpenReplicas {
 
   void openAll() {
     List<Tenancy> closed =
-        tenancies.all().stream().filter(each -> !open.contains(each.getGroup())).toList();
+        rangeOwners.all().stream().filter(each -> !open.contains(each.getGroup())).toList();
     if (birthsFlushed < births) {
       birthsFlushed = births;
       Hosting.flush(lane, store);

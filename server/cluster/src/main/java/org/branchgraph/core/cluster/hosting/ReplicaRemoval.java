@@ -27,7 +27,7 @@ final class ReplicaRemoval {
   private final Lane lane;
   private final SetAside setAside;
   private final Assignments assignments;
-  private final Tenancies tenancies;
+  private final StoreRangeOwners rangeOwners;
   private final OpenReplicas open;
   private final Farewells farewells;
   private @Nullable History history;
@@ -36,13 +36,13 @@ final class ReplicaRemoval {
       Lane lane,
       SetAside setAside,
       Assignments assignments,
-      Tenancies tenancies,
+      StoreRangeOwners rangeOwners,
       OpenReplicas open,
       Farewells farewells) {
     this.lane = lane;
     this.setAside = setAside;
     this.assignments = assignments;
-    this.tenancies = tenancies;
+    this.rangeOwners = rangeOwners;
     this.open = open;
     this.farewells = farewells;
     history = setAside.history();
@@ -82,7 +82,7 @@ final class ReplicaRemoval {
     History current = History.of(view);
     long known = history == null ? 0 : history.revivals();
     List<Tenancy> outlived =
-        tenancies.all().stream()
+        rangeOwners.all().stream()
             .filter(
                 each -> open.contains(each.getGroup()) && assignments.isOutlived(view, each, known))
             .toList();
@@ -107,9 +107,11 @@ final class ReplicaRemoval {
                 .collect(joining(", "));
     // The child of a split that may never have been committed must not start.
     List<Tenancy> unborn =
-        tenancies.all().stream()
+        rangeOwners.all().stream()
             .filter(each -> !open.contains(each.getGroup()))
-            .filter(each -> replicas.stream().anyMatch(parent -> Tenancies.overlap(parent, each)))
+            .filter(
+                each ->
+                    replicas.stream().anyMatch(parent -> StoreRangeOwners.overlap(parent, each)))
             .toList();
     lane.offload(
             () -> {
@@ -117,13 +119,13 @@ final class ReplicaRemoval {
               return DONE;
             })
         .await();
-    unborn.forEach(tenancies::remove);
+    unborn.forEach(rangeOwners::remove);
     LOG.warn("Set a copy of the store aside, since these were {}", reason);
   }
 
   void destroy(Tenancy tenancy) {
     open.close(tenancy.getGroup());
-    tenancies.remove(tenancy);
+    rangeOwners.remove(tenancy);
     LOG.info("Removed this node's replica of {}", PlacedGroups.name(tenancy.getGroup()));
   }
 }

@@ -1,10 +1,13 @@
 package org.branchgraph.core.cluster.hosting;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.cluster.BusiestBranch;
+import org.branchgraph.core.cluster.Offer;
 import org.branchgraph.core.cluster.ReplicaReport;
 import org.branchgraph.core.cluster.Rules;
 import org.branchgraph.core.cluster.placement.SplitPoints;
@@ -18,6 +21,7 @@ import org.branchgraph.core.shard.Load;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.ReplicaStatus;
 import org.branchgraph.core.shard.Replicas;
+import org.branchgraph.core.shard.route.OfferedLoad;
 import org.branchgraph.core.shard.state.Refounding;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
@@ -31,6 +35,9 @@ public final class ShardSite implements Site {
   private static final long SIZE_NANOS = 10_000_000_000L;
 
   private static final double SMOOTHING_SECONDS = 4;
+
+  /** Of {@code split_load}. A fork's clients may be spread over many lanes. */
+  private static final double REPORTED_OFFER_MIN = 0.1;
 
   /** One replica's rates, sampled when a report asks for them. */
   private static final class Meter {
@@ -48,11 +55,13 @@ public final class ShardSite implements Site {
 
   private final Rpc rpc;
   private final Replicas replicas;
+  private final OfferedLoad offered;
   private final Store store;
   private final Clock clock;
   private final Map<Integer, Meter> meters = new HashMap<>();
 
-  public ShardSite(Rpc rpc, Replicas replicas, Store store, Clock clock) {
+  public ShardSite(Rpc rpc, Replicas replicas, OfferedLoad offered, Store store, Clock clock) {
+    this.offered = offered;
     this.rpc = rpc;
     this.replicas = replicas;
     this.store = store;
@@ -118,13 +127,28 @@ public final class ShardSite implements Site {
     return replicas.all().stream().map(replica -> report(replica, rules)).toList();
   }
 
+  @Override
+  public List<Offer> offers(Rules rules) {
+    List<Offer> offers = new ArrayList<>();
+    offered
+        .ratesAbove(lane().nanos(), REPORTED_OFFER_MIN * rules.getSplitLoad())
+        .forEach(
+            (branch, rate) ->
+                offers.add(
+                    Offer.newBuilder()
+                        .setBranch(branch)
+                        .setTransactionsPerSecond(rate.floatValue())
+                        .build()));
+    return offers;
+  }
+
   private ReplicaReport.Builder report(Replica replica, Rules rules) {
     ReplicaReport.Builder report = ReplicaReport.newBuilder().setGroup(replica.id());
     if (!replica.hasState()) {
       return report.setErased(replica.log().isStopped());
     }
     ReplicaStatus status = replica.status(0);
-    Meter meter = sample(replica);
+    Meter meter = sample(replica, rules);
     report
         .setServing(replica.isLeader() || !status.getLeader().isEmpty())
         .setLagMillis(Math.max(0, clock.now() - replica.state().served(0)) / Stamps.MILLISECOND)
@@ -145,6 +169,10 @@ public final class ShardSite implements Site {
         report
             .setLoadSplit(cut)
             .setLoadAboveSplit(SplitPoints.shareAbove(replica.shard(), samples, cut));
+        BusiestBranch busiest = SplitPoints.busiestBranch(replica.shard(), samples);
+        if (busiest.getShare() * timesSplitLoad > 0.5) {
+          report.setBusiestBranch(busiest);
+        }
       }
       if (meter.bytes > rules.getSplitBytes()) {
         report.setSizeSplit(SplitPoints.bySize(replica.shard(), this::bytes));
@@ -153,7 +181,7 @@ public final class ShardSite implements Site {
     return report;
   }
 
-  private Meter sample(Replica replica) {
+  private Meter sample(Replica replica, Rules rules) {
     Meter meter = meter(replica.id());
     long elapsed = lane().nanos() - meter.nanos;
     if (replica.load().commits() != meter.commits
@@ -164,8 +192,12 @@ public final class ShardSite implements Site {
     }
     if (elapsed >= SAMPLE_NANOS) {
       double seconds = elapsed / 1e9;
-      // After a handover or a split, the past is not worth averaging in.
-      boolean same = meter.led == replica.isLeader() && meter.rangeEnd == replica.shard().getTo();
+      // After a handover, a split or a leap of the load, the past is not worth averaging in.
+      boolean leapt =
+          (replica.load().commits() - meter.commits) / seconds
+              > Math.max(2 * meter.commitRate, rules.getSplitLoad());
+      boolean same =
+          !leapt && meter.led == replica.isLeader() && meter.rangeEnd == replica.shard().getTo();
       meter.samples = same ? meter.samples + 1 : 1;
       meter.led = replica.isLeader();
       meter.rangeEnd = replica.shard().getTo();

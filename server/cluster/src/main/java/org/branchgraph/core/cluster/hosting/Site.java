@@ -3,6 +3,7 @@ package org.branchgraph.core.cluster.hosting;
 import java.util.List;
 import java.util.function.Function;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.cluster.Offer;
 import org.branchgraph.core.cluster.ReplicaReport;
 import org.branchgraph.core.cluster.Rules;
 import org.branchgraph.core.log.Member;
@@ -41,6 +42,11 @@ public interface Site {
 
   /** Without incarnations, which the site does not know. */
   List<ReplicaReport.Builder> report(Rules rules);
+
+  /** What the lane's clients want of their busiest branches. */
+  default List<Offer> offers(Rules rules) {
+    return List.of();
+  }
 
   default Lane lane() {
     return rpc().lane();

@@ -1,6 +1,7 @@
 package org.branchgraph.core.cluster.hosting;
 
 import java.util.List;
+import org.branchgraph.core.cluster.Offer;
 import org.branchgraph.core.cluster.ReplicaReport;
 import org.branchgraph.core.cluster.Rules;
 import org.branchgraph.core.runtime.Deadline;
@@ -27,6 +28,7 @@ public final class SiteReports {
   private LaneSample sampled = new LaneSample(0, 0, 0);
   private volatile float busy;
   private volatile float computingPart = 1;
+  private volatile List<Offer> offers = List.of();
 
   public SiteReports(Lane control, Site site) {
     this.control = control;
@@ -47,6 +49,10 @@ public final class SiteReports {
     return keptUntil.passed() ? List.of() : latest;
   }
 
+  public List<Offer> offers() {
+    return keptUntil.passed() ? List.of() : offers;
+  }
+
   /** The share of the time in which the lane had work, which is all of it if it owes an answer. */
   public float busy() {
     return asked == null || asked.isDone() ? busy : 1;
@@ -65,6 +71,7 @@ public final class SiteReports {
       computingPart = period.busy() > 0 ? period.computing() / period.busy() : 1;
       sampled = now;
     }
+    offers = site.offers(rules);
     return site.report(rules);
   }
 

@@ -13,6 +13,7 @@ import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.Condition;
+import org.branchgraph.core.cluster.GroupChanges;
 import org.branchgraph.core.cluster.NodeRoster;
 import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.log.Member;
@@ -80,6 +81,8 @@ public final class SlowLeader {
   private static final double COST_MIN = 0.002;
 
   private static final long TRIAL_MILLIS = 50;
+  private static final int TRIALS_SMOOTHED = 3;
+  private static final long TRIALS_KEPT_MILLIS = 15_000;
   private static final long RETEST_MILLIS = 4000;
   private static final long ASK_MILLIS = 300;
 
@@ -122,6 +125,10 @@ public final class SlowLeader {
   /** A second, over the last few seconds in which all was well. */
   private double copedRequests;
 
+  /** By follower, smoothed over the trials that followed each other closely. */
+  private final Map<String, Float> stalledInTrials = new HashMap<>();
+
+  private Deadline trialsForgotten;
   private float lastBusy;
   private int badLooks;
   private int tries;
@@ -136,6 +143,7 @@ public final class SlowLeader {
     this.fitness = fitness;
     lane = site.lane();
     nextTry = lane.deadline(0);
+    trialsForgotten = nextTry;
   }
 
   public void start() {
@@ -286,6 +294,10 @@ public final class SlowLeader {
 
   /** The nodes that would do better, and how busy their lanes are. */
   private Map<String, Double> findSuccessors(Trouble trouble, Condition own) {
+    if (trialsForgotten.passed()) {
+      stalledInTrials.clear();
+    }
+    trialsForgotten = lane.deadline(TRIALS_KEPT_MILLIS);
     Map<String, Promise<Condition>> answers = new LinkedHashMap<>();
     Deadline deadline = lane.deadline(ASK_MILLIS);
     for (int group : rates.keySet()) {
@@ -305,11 +317,19 @@ public final class SlowLeader {
     Map<String, Double> successors = new HashMap<>();
     answers.forEach(
         (node, answer) -> {
-          if (answer.settle() == null && isBetter(answer.await(), own, trouble)) {
+          if (answer.settle() == null && isBetter(overTrials(node, answer.await()), own, trouble)) {
             successors.put(node, (double) answer.await().getBusy());
           }
         });
     return successors;
+  }
+
+  /** A follower that is as overloaded would pass one of many short trials by luck. */
+  private Condition overTrials(String node, Condition newest) {
+    float stalled =
+        stalledInTrials.merge(
+            node, newest.getStalled(), (old, latest) -> old + (latest - old) / TRIALS_SMOOTHED);
+    return newest.toBuilder().setStalled(stalled).build();
   }
 
   private static boolean isBetter(Condition other, Condition own, Trouble trouble) {
@@ -329,10 +349,15 @@ public final class SlowLeader {
         && node.getSlow();
   }
 
-  /** Those that are caught up, and that the catalog lists. None if it no longer leads. */
+  /**
+   * Those that are caught up, and that the catalog lists. None if it no longer leads, or if the
+   * shard is being divided: a new leader would have to begin the step again.
+   */
   private List<Member> followers(int group) {
     Shard row = PlacedGroups.get(catalog.view(), group);
-    if (row == null || !site.led().contains(group)) {
+    if (row == null
+        || !site.led().contains(group)
+        || GroupChanges.isDivision(GroupChanges.of(catalog.view(), group))) {
       return List.of();
     }
     ReplicatedLog log = site.log(group);

@@ -27,6 +27,12 @@ final class Balancer {
   /** A lane is given nothing that would leave it busier than this. */
   private static final double BUSY_MAX = 0.5;
 
+  /** Of the commits that machines with forks usually lead. */
+  private static final double CROWDED = 1.5;
+
+  /** Of what a crowded machine leads. Its successor must stay below that, or they might swap. */
+  private static final double SUCCESSOR_BELOW = 0.85;
+
   private final Plan plan;
 
   private Balancer(Plan plan) {
@@ -36,6 +42,8 @@ final class Balancer {
   static void plan(Census census, Plan plan, boolean strained) {
     Balancer balancer = new Balancer(plan);
     census.groups().forEach(balancer::keepStandIn);
+    double crowdedAbove = CROWDED * plan.usualForkCommits();
+    census.groups().forEach(group -> balancer.leaveCrowdedMachine(group, crowdedAbove));
     if (!plan.isRepairing() && !plan.awaitsWarming()) {
       census.groups().forEach(balancer::bringHome);
       if (!strained && census.groups().stream().noneMatch(each -> isBeingSpread(census, each))) {
@@ -65,8 +73,8 @@ final class Balancer {
     if (leader == null || !plan.isFree(group) || group.row.getMembersList().indexOf(leader) <= 0) {
       return;
     }
-    Seat preferred = plan.seat(group.row.getMembers(0));
-    Seat standIn = plan.seat(leader);
+    PlannedNodeLoad preferred = plan.planned(group.row.getMembers(0));
+    PlannedNodeLoad standIn = plan.planned(leader);
     if (!preferred.available && group.isPacked() && passOn(group, standIn)) {
       return;
     }
@@ -77,8 +85,7 @@ final class Balancer {
                 && !NoisyHosts.isMuchQuieter(preferred, standIn)
                 && !plan.hasJustChanged(preferred)
                 && !plan.mayAwaitHandover(group)
-                && standIn.shardsAtWorkOn(standIn.lanes.laneOf(group.id())).stream()
-                    .noneMatch(other -> other.isPacked() && standIn.isPreferredBy(other))
+                && !leadsOtherForks(standIn, group)
             : plan.isBusy() || group.isPacked();
     if (stays && standIn.working) {
       plan.prefer(group, leader);
@@ -88,11 +95,44 @@ final class Balancer {
   /**
    * An election goes by the logs, and may have put the forks on a machine that leads many others.
    */
-  private boolean passOn(Census.Group group, Seat standIn) {
+  private boolean passOn(Census.Group group, PlannedNodeLoad standIn) {
     double clearlyLess = standIn.machine.forkCommits() - group.commitsPerSecond() / 4;
     return new Remedies(plan, standIn, group)
         .handOver(
             to -> to.machine.forkCommits() < clearlyLess && !NoisyHosts.isMuchQuieter(standIn, to));
+  }
+
+  /**
+   * Elections and hot forks may leave one machine with several busy lanes, where any burst fills
+   * the cores or the network card. A lane's forks go together, so they stay packed.
+   */
+  private void leaveCrowdedMachine(Census.Group group, double crowdedAbove) {
+    PlannedNodeLoad from = plan.sender(group);
+    double led = from.machine.forkCommits();
+    if (group.isPacked()
+        && led > crowdedAbove
+        && !plan.isDividing()
+        && plan.isFree(group)
+        && from.isPreferredBy(group)
+        && !plan.hasJustMoved(group)
+        && !plan.hasJustChanged(from)
+        && !leadsOtherForks(from, group)) {
+      var unused =
+          new Remedies(plan, from, group)
+              .handOver(
+                  to ->
+                      to.machine.forkCommits() + group.commitsPerSecond() < SUCCESSOR_BELOW * led
+                          && plan.isCalm(to)
+                          && !leadsOtherForks(to, group)
+                          && !NoisyHosts.isMuchQuieter(from, to),
+                  Comparator.comparingDouble(to -> to.machine.forkCommits()));
+    }
+  }
+
+  /** On the group's lane. */
+  private static boolean leadsOtherForks(PlannedNodeLoad node, Census.Group group) {
+    return node.shardsAtWorkOn(node.lanes.laneOf(group.id())).stream()
+        .anyMatch(other -> !other.equals(group) && other.isPacked() && node.isPreferredBy(other));
   }
 
   private void bringHome(Census.Group group) {
@@ -101,10 +141,10 @@ final class Balancer {
       return;
     }
     for (Member member : group.row.getMembersList()) {
-      if (!plan.isAtHome(group, plan.seat(member))) {
-        List<Seat> fit =
-            home.seats.stream().filter(seat -> seat.hasDiskFor(group.bytes())).toList();
-        Seat to = plan.target(group, member, false, fit);
+      if (!plan.isAtHome(group, plan.planned(member))) {
+        List<PlannedNodeLoad> fit =
+            home.seats.stream().filter(planned -> planned.hasDiskFor(group.bytes())).toList();
+        PlannedNodeLoad to = plan.target(group, member, false, fit);
         if (to != null) {
           plan.move(group, member, to, "to keep the shard in one copyset");
           return;
@@ -119,7 +159,7 @@ final class Balancer {
         && group.isWhole()
         && !group.isPacked()
         && group.row.getMembersList().stream()
-            .allMatch(each -> plan.isAtHome(group, plan.seat(each)));
+            .allMatch(each -> plan.isAtHome(group, plan.planned(each)));
   }
 
   private static boolean isWorthMoving(double from, double to, double weight) {
@@ -127,10 +167,11 @@ final class Balancer {
   }
 
   /** Whether the node has the time for what the group's leader does, and that one to pass it on. */
-  private boolean hasTime(Seat to, Census.Group group) {
+  private boolean hasTime(PlannedNodeLoad to, Census.Group group) {
     LaneLoads leader = plan.sender(group).lanes;
     double share = group.isIdle() ? 0 : leader.leading(group) + leader.following(group);
-    return to.lanes.busy(group) + share < BUSY_MAX && leader.busy(group) < Relief.OVERLOADED;
+    return to.lanes.busy(group) + share < BUSY_MAX
+        && leader.busy(group) < OverloadRebalancer.OVERLOADED;
   }
 
   /** Pairs the heaviest sets with the lightest. */
@@ -156,14 +197,15 @@ final class Balancer {
         .filter(each -> isMovable(each) && !(lastOpen && RangePlanner.isOpen(each.row)))
         .filter(
             each ->
-                to.canTake(each.bytes()) && to.seats.stream().allMatch(seat -> hasTime(seat, each)))
+                to.canTake(each.bytes())
+                    && to.seats.stream().allMatch(planned -> hasTime(planned, each)))
         .sorted(Comparator.comparingLong(each -> -each.bytes()))
         .anyMatch(each -> plan.rehome(each, to.seats, false, "to even the copysets"));
   }
 
-  private void evenReplicas(Seat from) {
+  private void evenReplicas(PlannedNodeLoad from) {
     for (Census.Group group : from.groups) {
-      Predicate<Seat> isLighter =
+      Predicate<PlannedNodeLoad> isLighter =
           to -> hasTime(to, group) && isWorthMoving(from.weight, to.weight, plan.weight(group));
       if (plan.isCalm(from)
           && isMovable(group)
@@ -174,9 +216,9 @@ final class Balancer {
     }
   }
 
-  private void evenLeaders(Seat from) {
+  private void evenLeaders(PlannedNodeLoad from) {
     for (Census.Group group : from.groups) {
-      Predicate<Seat> leadsFewer =
+      Predicate<PlannedNodeLoad> leadsFewer =
           to ->
               plan.isCalm(to)
                   && hasTime(to, group)
@@ -186,7 +228,7 @@ final class Balancer {
           && plan.isCalm(from)
           && isMovable(group)
           && new Remedies(plan, from, group)
-              .handOver(leadsFewer, Comparator.comparingInt(seat -> seat.leaders))) {
+              .handOver(leadsFewer, Comparator.comparingInt(planned -> planned.leaders))) {
         return;
       }
     }

@@ -14,7 +14,7 @@ public final class Cooldowns {
   private static final long AFTER_CHANGE_NANOS = 4_000_000_000L;
   private static final long AFTER_ABSENCE_NANOS = 15_000_000_000L;
   private static final long AFTER_HANDOVER_NANOS = 60_000_000_000L;
-  private static final long COLD_NANOS = Relief.WARMING_MILLIS * 1_000_000;
+  private static final long COLD_NANOS = OverloadRebalancer.WARMING_MILLIS * 1_000_000;
 
   /** A stand-in waits 3 s before it gives way, and the reports take a round or two to show that. */
   private static final long HANDOVER_NANOS = 6_000_000_000L;
@@ -22,6 +22,7 @@ public final class Cooldowns {
   private final Map<Integer, Long> handedOverNanos = new HashMap<>();
   private final Map<String, Long> changedNanos = new HashMap<>();
   private final Map<String, Long> missedNanos = new HashMap<>();
+  private final Map<String, Long> givenWorkNanos = new HashMap<>();
   private long nowNanos;
 
   void beginRound(Census census, long nanos) {
@@ -31,11 +32,21 @@ public final class Cooldowns {
         .forEach(node -> missedNanos.put(node.getAddress(), nanos));
     changedNanos.values().removeIf(since -> nanos - since > AFTER_CHANGE_NANOS);
     handedOverNanos.values().removeIf(since -> nanos - since > AFTER_HANDOVER_NANOS);
+    givenWorkNanos.values().removeIf(since -> nanos - since > COLD_NANOS);
     missedNanos.values().removeIf(since -> nanos - since > AFTER_ABSENCE_NANOS);
   }
 
-  void noteChange(Seat... involved) {
-    Stream.of(involved).forEach(seat -> changedNanos.put(seat.node.getAddress(), nowNanos));
+  void noteChange(PlannedNodeLoad... involved) {
+    Stream.of(involved).forEach(planned -> changedNanos.put(planned.node.getAddress(), nowNanos));
+  }
+
+  /** It is to lead a shard that has no id yet. */
+  void noteNewWork(PlannedNodeLoad leader) {
+    givenWorkNanos.put(leader.node.getAddress(), nowNanos);
+  }
+
+  boolean hasNewWork(String node) {
+    return givenWorkNanos.containsKey(node);
   }
 
   void noteHandover(int shard) {

@@ -7,11 +7,11 @@ import org.branchgraph.core.cluster.status.Census;
 
 /** One of the {@link Copysets}, with the shards that it holds once the changes begun are done. */
 final class Copyset {
-  final List<Seat> seats;
+  final List<PlannedNodeLoad> seats;
   final List<Census.Group> shards = new ArrayList<>();
   private final Rules rules;
 
-  Copyset(List<Seat> seats, Rules rules) {
+  Copyset(List<PlannedNodeLoad> seats, Rules rules) {
     this.seats = seats;
     this.rules = rules;
   }
@@ -23,12 +23,12 @@ final class Copyset {
 
   /** What the shard adds to that. */
   double weightOf(Census.Group shard) {
-    return Seat.weightOf(shard, rules) * rules.getReplicas() / seats.size();
+    return PlannedNodeLoad.weightOf(shard, rules) * rules.getReplicas() / seats.size();
   }
 
   /** The sum over the lanes that would have the shard. */
   double strain(Census.Group shard) {
-    return seats.stream().mapToDouble(seat -> seat.strain(seat.lanes.busy(shard))).sum();
+    return seats.stream().mapToDouble(planned -> planned.strain(planned.lanes.busy(shard))).sum();
   }
 
   /** Those that take new forks. */
@@ -38,6 +38,6 @@ final class Copyset {
 
   /** Whether all its nodes may be given more, and have the disk for this much. */
   boolean canTake(long bytes) {
-    return seats.stream().allMatch(seat -> seat.ready && seat.hasDiskFor(bytes));
+    return seats.stream().allMatch(planned -> planned.ready && planned.hasDiskFor(bytes));
   }
 }

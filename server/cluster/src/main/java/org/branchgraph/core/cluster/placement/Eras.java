@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.branchgraph.core.catalog.CatalogMachine;
-import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.Resumption;
 import org.branchgraph.core.catalog.Resumptions;
 import org.branchgraph.core.catalog.Timelines;
@@ -69,7 +69,7 @@ final class Eras {
           update -> {
             Resumptions.record(update, resumption);
             if (last == null) {
-              Figure.ERA_CHECKED.set(update, era);
+              CatalogScalar.ERA_CHECKED.set(update, era);
             }
           });
     }

@@ -46,6 +46,10 @@ final class LaneLoads {
     return group.bytes() <= share * BYTES_PER_LANE_MAX;
   }
 
+  static double followersShareOf(double leaders) {
+    return FOLLOWER_SHARE_OF_COMMIT * leaders;
+  }
+
   private static double toFollow(Census.Group group) {
     return FOLLOWER_SHARE_OF_COMMIT * group.commitsPerSecond();
   }
@@ -74,6 +78,11 @@ final class LaneLoads {
   /** Of the idlest. */
   double least() {
     return busy[idlest()];
+  }
+
+  /** Of the busiest. */
+  double most() {
+    return Arrays.stream(busy).max().orElseThrow();
   }
 
   double mean() {

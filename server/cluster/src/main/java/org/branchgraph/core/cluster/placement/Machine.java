@@ -52,6 +52,11 @@ final class Machine {
     forkCommits += group.isPacked() ? share * group.commitsPerSecond() : 0;
   }
 
+  /** Notes that it will lead forks with so many more commits a second. */
+  void expect(double commits) {
+    forkCommits += commits;
+  }
+
   /** A second, of the forks that it leads. Most of a machine's packets are for those. */
   double forkCommits() {
     return forkCommits;
@@ -67,7 +72,7 @@ final class Machine {
   }
 
   boolean hasFullLane() {
-    return busiestLane > Relief.OVERLOADED;
+    return busiestLane > OverloadRebalancer.OVERLOADED;
   }
 
   /** Whether its own work fills a lane, and so may fill its cores and its network card. */

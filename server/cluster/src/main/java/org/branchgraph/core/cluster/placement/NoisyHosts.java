@@ -42,15 +42,15 @@ final class NoisyHosts {
     nextRecord = lane.deadline(0);
   }
 
-  static boolean isMuchQuieter(Seat one, Seat other) {
+  static boolean isMuchQuieter(PlannedNodeLoad one, PlannedNodeLoad other) {
     return other.noise - one.noise >= GAIN_MIN && other.noise >= TIMES_QUIETER * one.noise;
   }
 
   /** A host that has just joined has no row yet, and one that has just turned noisy an old one. */
-  private static boolean isConfirmed(Census census, Seat seat) {
-    return census.report(seat.node.getAddress()) instanceof NodeReport report
+  private static boolean isConfirmed(Census census, PlannedNodeLoad planned) {
+    return census.report(planned.node.getAddress()) instanceof NodeReport report
         && report.hasNoise()
-        && 100 * report.getNoise() < seat.noise + CHANGE_MIN;
+        && 100 * report.getNoise() < planned.noise + CHANGE_MIN;
   }
 
   void record(Census census, Plan plan) {
@@ -60,11 +60,12 @@ final class NoisyHosts {
     }
     nextRecord = lane.deadline(RECORD_MILLIS);
     Map<String, Integer> changed = new TreeMap<>();
-    for (Seat seat : plan.working()) {
-      if (census.report(seat.node.getAddress()) instanceof NodeReport report && report.hasNoise()) {
+    for (PlannedNodeLoad planned : plan.working()) {
+      if (census.report(planned.node.getAddress()) instanceof NodeReport report
+          && report.hasNoise()) {
         int noise = Math.round(100 * report.getNoise());
-        if (Math.abs(noise - seat.noise) >= CHANGE_MIN) {
-          changed.putIfAbsent(seat.node.getHost(), noise);
+        if (Math.abs(noise - planned.noise) >= CHANGE_MIN) {
+          changed.putIfAbsent(planned.node.getHost(), noise);
         }
       }
     }
@@ -90,7 +91,7 @@ final class NoisyHosts {
       return;
     }
     for (Census.Group group : census.groups()) {
-      Seat from = plan.sender(group);
+      PlannedNodeLoad from = plan.sender(group);
       boolean catalog = group.id() == CatalogMachine.GROUP;
       if (from.noise < (catalog ? CATALOG_GAIN_MIN : GAIN_MIN)
           || !plan.isFree(group)
@@ -107,7 +108,7 @@ final class NoisyHosts {
                           && (!catalog || from.noise - to.noise >= CATALOG_GAIN_MIN)
                           && plan.isCalm(to)
                           && to.lanes.busy(group) + from.costOfLeading(group) < SUCCESSOR_BUSY_MAX,
-                  Comparator.comparingInt(seat -> seat.noise));
+                  Comparator.comparingInt(planned -> planned.noise));
     }
   }
 }

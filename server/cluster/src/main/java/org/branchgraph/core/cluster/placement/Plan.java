@@ -16,12 +16,14 @@ import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.cluster.Change;
 import org.branchgraph.core.cluster.GroupChanges;
 import org.branchgraph.core.cluster.NodeRoster;
 import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.cluster.ShardIds;
+import org.branchgraph.core.cluster.ShardPart;
 import org.branchgraph.core.cluster.status.Census;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Deadline;
@@ -48,7 +50,7 @@ public final class Plan {
   private final boolean busy;
   private final double usualStretch;
   private final List<NodeRow> staying;
-  private final Map<String, Seat> seats = new LinkedHashMap<>();
+  private final Map<String, PlannedNodeLoad> seats = new LinkedHashMap<>();
   private final List<Copyset> copysets = new ArrayList<>();
   private final Map<Integer, Copyset> homes = new HashMap<>();
   private final Map<Integer, Spread> spreads = new HashMap<>();
@@ -56,17 +58,21 @@ public final class Plan {
   private final List<Step> steps = new ArrayList<>();
   private final ShardIds shardIds;
 
+  private boolean dividing;
+
   public Plan(Census census, Cooldowns cooldowns) {
     this.census = census;
     this.cooldowns = cooldowns;
     busy = census.isBusy();
     shardIds = new ShardIds(census.view);
+
     staying = NodeRoster.staying(census.view);
     for (NodeRow node : census.nodes()) {
       String address = node.getAddress();
       Machine machine = machines.computeIfAbsent(node.getHost(), unused -> new Machine());
       seats.put(
-          address, new Seat(node, census, busy && cooldowns.hasJustReturned(address), machine));
+          address,
+          new PlannedNodeLoad(node, census, busy && cooldowns.hasJustReturned(address), machine));
     }
     usualStretch =
         machines.values().stream()
@@ -77,27 +83,37 @@ public final class Plan {
     formCopysets();
     for (Census.Group group : census.groups()) {
       for (Member member : group.row.getMembersList()) {
-        seat(member).groups.add(group);
-        carry(seat(member), group, member, 1);
+        planned(member).groups.add(group);
+        carry(planned(member), group, member, 1);
       }
       group.row.getMembersList().stream()
-          .map(this::seat)
-          .filter(seat -> seat.copyset != null)
+          .map(this::planned)
+          .filter(planned -> planned.copyset != null)
           .findFirst()
-          .ifPresent(seat -> settle(group, seat));
+          .ifPresent(planned -> settle(group, planned));
       Change change = group.change;
       if (change != null && change.hasJoining()) {
         noteCopy(
-            group, change.hasLeaving() ? change.getLeaving() : null, seat(change.getJoining()));
+            group, change.hasLeaving() ? change.getLeaving() : null, planned(change.getJoining()));
       }
+    }
+    census.groups().forEach(this::expectParts);
+  }
+
+  private void expectParts(Census.Group group) {
+    if (group.change != null && GroupChanges.isDivision(group.change)) {
+      group.change.getPartsList().stream()
+          .filter(
+              part -> part.getFrom() >= group.row.getFrom() && part.getFrom() < group.row.getTo())
+          .forEach(part -> expect(group, part));
     }
   }
 
   private void formCopysets() {
     List<List<NodeRow>> sets = Copysets.of(census.view);
     for (List<NodeRow> set : sets) {
-      Copyset copyset = new Copyset(set.stream().map(this::seat).toList(), census.rules);
-      copyset.seats.forEach(seat -> seat.copyset = copyset);
+      Copyset copyset = new Copyset(set.stream().map(this::planned).toList(), census.rules);
+      copyset.seats.forEach(planned -> planned.copyset = copyset);
       copysets.add(copyset);
     }
     if (!Copysets.areRecorded(census.view, sets)) {
@@ -110,13 +126,13 @@ public final class Plan {
   }
 
   /** Makes the node's copyset the shard's home. The catalog has none: it is better spread wide. */
-  private void settle(Census.Group group, Seat seat) {
-    if (group.id() != CatalogMachine.GROUP && seat.copyset != null) {
-      Copyset former = homes.put(group.id(), seat.copyset);
+  private void settle(Census.Group group, PlannedNodeLoad planned) {
+    if (group.id() != CatalogMachine.GROUP && planned.copyset != null) {
+      Copyset former = homes.put(group.id(), planned.copyset);
       if (former != null) {
         former.shards.remove(group);
       }
-      seat.copyset.shards.add(group);
+      planned.copyset.shards.add(group);
     }
   }
 
@@ -132,25 +148,30 @@ public final class Plan {
     return homes.get(group.id());
   }
 
-  boolean isAtHome(Census.Group group, Seat seat) {
-    return home(group) == null || Objects.equals(home(group), seat.copyset);
+  boolean isAtHome(Census.Group group, PlannedNodeLoad planned) {
+    return home(group) == null || Objects.equals(home(group), planned.copyset);
   }
 
-  private Seat seat(NodeRow node) {
+  private PlannedNodeLoad planned(NodeRow node) {
     return Invariants.present(seats.get(node.getAddress()), "a seat");
   }
 
-  Seat seat(Member member) {
+  PlannedNodeLoad planned(Member member) {
     return Invariants.present(seats.get(member.getNode()), "the node of a member");
   }
 
-  List<Seat> working() {
-    return seats.values().stream().filter(seat -> seat.working).toList();
+  List<PlannedNodeLoad> working() {
+    return seats.values().stream().filter(planned -> planned.working).toList();
   }
 
   /** Whether replicas are on their way off nodes that cannot keep them. */
   boolean isRepairing() {
-    return seats.values().stream().anyMatch(seat -> seat.leaving > 0 && !seat.available);
+    return seats.values().stream().anyMatch(planned -> planned.leaving > 0 && !planned.available);
+  }
+
+  /** Whether parts of a hot fork are on their way, and so count on two machines. */
+  boolean isDividing() {
+    return dividing;
   }
 
   boolean isBusy() {
@@ -161,18 +182,18 @@ public final class Plan {
   boolean awaitsWarming() {
     long warming =
         seats.values().stream()
-            .filter(seat -> seat.available && !seat.ready && !seat.node.getSlow())
+            .filter(planned -> planned.available && !planned.ready && !planned.node.getSlow())
             .count();
     return warming * WARMING_ONE_IN > seats.size();
   }
 
   /** Whether the node may take part in a change that could wait. */
-  boolean isCalm(Seat seat) {
-    return !busy || !(hasJustChanged(seat) || seat.machine.isStarved());
+  boolean isCalm(PlannedNodeLoad planned) {
+    return !busy || !(hasJustChanged(planned) || planned.machine.isStarved());
   }
 
-  boolean hasJustChanged(Seat seat) {
-    return cooldowns.hasJustChanged(seat.node.getAddress());
+  boolean hasJustChanged(PlannedNodeLoad planned) {
+    return cooldowns.hasJustChanged(planned.node.getAddress());
   }
 
   boolean hasJustMoved(Census.Group group) {
@@ -186,14 +207,15 @@ public final class Plan {
 
   /** Whether its forks came to their leader so lately that they cost it more than they will. */
   boolean hasColdLeader(Census.Group group) {
-    return cooldowns.hasColdLeader(group.id());
+    return cooldowns.hasColdLeader(group.id())
+        || cooldowns.hasNewWork(group.row.getMembers(0).getNode());
   }
 
   /**
    * The {@link Machine#stretch} that work would meet there. An idle machine cannot show its own.
    */
-  double stretchAt(Seat seat) {
-    return seat.machine.hasWork() ? seat.machine.stretch() : usualStretch;
+  double stretchAt(PlannedNodeLoad planned) {
+    return planned.machine.hasWork() ? planned.machine.stretch() : usualStretch;
   }
 
   /** The median of the machines that lead forks at work; 0 if there is none. */
@@ -227,7 +249,7 @@ public final class Plan {
   }
 
   double weight(Census.Group group) {
-    return Seat.weightOf(group, census.rules);
+    return PlannedNodeLoad.weightOf(group, census.rules);
   }
 
   /** Whether the group has a leader to carry out a change, and none yet to carry out. */
@@ -236,19 +258,20 @@ public final class Plan {
   }
 
   /** Whether the node may hold a replica of the group, in place of this member if one is given. */
-  Predicate<Seat> suits(Census.Group group, @Nullable Member leaving) {
+  Predicate<PlannedNodeLoad> suits(Census.Group group, @Nullable Member leaving) {
     List<NodeRow> others = NodeRoster.nodesOf(census.view, group.row, leaving);
     Spread spread = spreads.computeIfAbsent(others.size() + 1, size -> Spread.of(staying, size));
-    return seat ->
-        spread.allows(seat.node, others) && !census.lacksRoom(seat.node.getAddress(), group);
+    return planned ->
+        spread.allows(planned.node, others) && !census.lacksRoom(planned.node.getAddress(), group);
   }
 
   /** A node for a replica that must have one: in the shard's copyset, if any there will do. */
-  public @Nullable Seat target(Census.Group group, @Nullable Member leaving, boolean urgent) {
-    List<Seat> fit =
+  public @Nullable PlannedNodeLoad target(
+      Census.Group group, @Nullable Member leaving, boolean urgent) {
+    List<PlannedNodeLoad> fit =
         seats.values().stream()
-            .filter(seat -> seat.available && isAtHome(group, seat))
-            .filter(seat -> seat.hasDiskFor(group.bytes()) && !seat.groups.contains(group))
+            .filter(planned -> planned.available && isAtHome(group, planned))
+            .filter(planned -> planned.hasDiskFor(group.bytes()) && !planned.groups.contains(group))
             .filter(suits(group, leaving))
             .toList();
     return target(group, leaving, urgent, fit.isEmpty() ? seats.values() : fit);
@@ -259,59 +282,71 @@ public final class Plan {
    * copy. Those that are short of disk, or warming up, come last. Forks at work go to the idlest
    * machine.
    */
-  @Nullable Seat target(
-      Census.Group group, @Nullable Member leaving, boolean urgent, Collection<Seat> among) {
+  @Nullable PlannedNodeLoad target(
+      Census.Group group,
+      @Nullable Member leaving,
+      boolean urgent,
+      Collection<PlannedNodeLoad> among) {
     if (!sender(group).canSend(group) || !(urgent || isCalm(sender(group)))) {
       return null;
     }
     return among.stream()
-        .filter(seat -> seat.canReceive(group) && (leaving == null || !seat.equals(seat(leaving))))
-        .filter(seat -> urgent || isCalm(seat))
+        .filter(
+            planned ->
+                planned.canReceive(group) && (leaving == null || !planned.equals(planned(leaving))))
+        .filter(planned -> urgent || isCalm(planned))
         .filter(suits(group, leaving))
         .min(
-            Comparator.<Seat, Boolean>comparing(seat -> !seat.hasDiskFor(group.bytes()))
-                .thenComparing(seat -> !seat.ready)
-                .thenComparingDouble(seat -> group.isPacked() ? seat.machine.load() : 0)
-                .thenComparingDouble(seat -> seat.weight))
+            Comparator.<PlannedNodeLoad, Boolean>comparing(
+                    planned -> !planned.hasDiskFor(group.bytes()))
+                .thenComparing(planned -> !planned.ready)
+                .thenComparingDouble(planned -> group.isPacked() ? planned.machine.load() : 0)
+                .thenComparingDouble(planned -> planned.weight))
         .orElse(null);
   }
 
   /** Begins to move the shard to the copyset of these nodes, one of which will lead it. */
-  boolean rehome(Census.Group group, List<Seat> to, boolean urgent, String reason) {
+  boolean rehome(Census.Group group, List<PlannedNodeLoad> to, boolean urgent, String reason) {
     Member first = group.row.getMembers(0);
-    Seat seat = target(group, first, urgent, to);
-    if (seat != null) {
-      move(group, first, seat, reason);
+    PlannedNodeLoad planned = target(group, first, urgent, to);
+    if (planned != null) {
+      move(group, first, planned, reason);
     }
-    return seat != null;
+    return planned != null;
   }
 
-  Seat sender(Census.Group group) {
+  PlannedNodeLoad sender(Census.Group group) {
     Member leader = group.leader();
-    return seat(leader == null ? group.row.getMembers(0) : leader);
+    return planned(leader == null ? group.row.getMembers(0) : leader);
   }
 
-  void move(Census.Group group, @Nullable Member leaving, Seat to, String reason) {
+  void move(Census.Group group, @Nullable Member leaving, PlannedNodeLoad to, String reason) {
+    // Between two copysets, a shard would be stopped by failures that each of them outlasts.
+    boolean leavesHome = Objects.equals(group.row.getMembers(0), leaving) && !isAtHome(group, to);
+    List<ShardPart> parts =
+        leavesHome && ClusterVersion.isInForce(ClusterVersion.SINCE_0_7_0, census.view)
+            ? List.of(partLedBy(to, group.row.getFrom()))
+            : List.of();
     noteCopy(group, leaving, to);
     to.rowChanged = true;
     to.rowChangedByJoiners = true;
-    String from = leaving == null ? "" : " from " + seat(leaving).node.getName();
+    String from = leaving == null ? "" : " from " + planned(leaving).node.getName();
     decide(
         group,
         "Copying %s%s to %s: %s"
             .formatted(PlacedGroups.name(group.id()), from, to.node.getName(), reason),
-        update -> GroupChanges.beginMove(update, group.id(), leaving, to.node.getAddress()));
+        update -> GroupChanges.beginMove(update, group.id(), leaving, to.node.getAddress(), parts));
   }
 
-  private void noteCopy(Census.Group group, @Nullable Member leaving, Seat to) {
+  private void noteCopy(Census.Group group, @Nullable Member leaving, PlannedNodeLoad to) {
     cooldowns.noteChange(sender(group), to);
     sender(group).sending++;
     to.receiving++;
     carry(to, group, leaving, 1);
     if (leaving != null) {
-      seat(leaving).leaving++;
-      carry(seat(leaving), group, leaving, -1);
-      LaneLoads from = seat(leaving).lanes;
+      planned(leaving).leaving++;
+      carry(planned(leaving), group, leaving, -1);
+      LaneLoads from = planned(leaving).lanes;
       boolean leads = group.row.getMembers(0).equals(leaving);
       shift(group, from, to.lanes, from.following(group) + (leads ? from.leading(group) : 0));
       if (leads) {
@@ -327,28 +362,29 @@ public final class Plan {
   }
 
   /** Adds the member's part to the seat, or with a count of -1 takes it off. */
-  private void carry(Seat seat, Census.Group group, @Nullable Member member, int count) {
-    seat.weight += count * weight(group);
-    seat.bytes += count * group.bytes();
+  private void carry(
+      PlannedNodeLoad planned, Census.Group group, @Nullable Member member, int count) {
+    planned.weight += count * weight(group);
+    planned.bytes += count * group.bytes();
     if (Objects.equals(group.row.getMembers(0), member)) {
-      seat.leaders += count;
-      seat.machine.lead(group, count);
+      planned.leaders += count;
+      planned.machine.lead(group, count);
     }
   }
 
   void prefer(Census.Group group, Member leader) {
-    Seat former = seat(group.row.getMembers(0));
-    shift(group, former.lanes, seat(leader).lanes, former.lanes.leading(group));
+    PlannedNodeLoad former = planned(group.row.getMembers(0));
+    shift(group, former.lanes, planned(leader).lanes, former.lanes.leading(group));
     former.leaders--;
     former.machine.lead(group, -1);
-    seat(leader).machine.lead(group, 1);
-    cooldowns.noteChange(former, seat(leader));
+    planned(leader).machine.lead(group, 1);
+    cooldowns.noteChange(former, planned(leader));
     noteNewLeader(group);
-    seat(leader).leaders++;
+    planned(leader).leaders++;
     decide(
         group,
         "Asking %s to lead %s"
-            .formatted(seat(leader).node.getName(), PlacedGroups.name(group.id())),
+            .formatted(planned(leader).node.getName(), PlacedGroups.name(group.id())),
         update -> PlacedGroups.put(update, PlacedGroups.preferring(group.row, leader)));
   }
 
@@ -359,23 +395,28 @@ public final class Plan {
   }
 
   /** The nodes that could lead the group now, without changing its home. */
-  Stream<Seat> successors(Census.Group group) {
+  Stream<PlannedNodeLoad> successors(Census.Group group) {
     List<Member> behind = group.behind();
     return group.row.getMembersList().stream()
         .filter(member -> !behind.contains(member))
-        .map(this::seat)
-        .filter(seat -> seat.ready && isAtHome(group, seat));
+        .map(this::planned)
+        .filter(planned -> planned.ready && isAtHome(group, planned));
   }
 
   void split(Census.Group group, long position, String reason) {
-    split(group, position, seat(group.row.getMembers(0)), sender(group), reason);
+    split(group, position, planned(group.row.getMembers(0)), sender(group), reason);
   }
 
   /**
    * The second node leads the new, upper shard from its birth, on its idlest lane. Does nothing if
    * the position is not inside the shard: its report may be older than its row.
    */
-  void split(Census.Group group, long position, Seat below, Seat above, String reason) {
+  void split(
+      Census.Group group,
+      long position,
+      PlannedNodeLoad below,
+      PlannedNodeLoad above,
+      String reason) {
     boolean inside = position > group.row.getFrom() && position < group.row.getTo();
     int lane = above.lanes.idlest();
     int child = inside ? shardIds.next(id -> group.isIdle() || above.lanes.laneOf(id) == lane) : 0;
@@ -403,6 +444,62 @@ public final class Plan {
         });
   }
 
+  private static ShardPart partLedBy(PlannedNodeLoad leader, long from) {
+    Stream<PlannedNodeLoad> followers =
+        (leader.copyset == null ? List.<PlannedNodeLoad>of() : leader.copyset.seats)
+            .stream()
+                .filter(planned -> planned.available && !planned.equals(leader))
+                .sorted(Comparator.comparingDouble(planned -> planned.weight));
+    List<String> nodes =
+        Stream.concat(Stream.of(leader), followers).map(each -> each.node.getAddress()).toList();
+    return ShardPart.newBuilder().setFrom(from).addAllNodes(nodes).build();
+  }
+
+  /** Sets a lane aside for the part of a hot fork that begins at this position. */
+  ShardPart reserve(Census.Group group, long from, double commits, PlannedNodeLoad leader) {
+    ShardPart part =
+        partLedBy(leader, from).toBuilder().setCommitsPerSecond((float) commits).build();
+    cooldowns.noteNewWork(leader);
+    expect(group, part);
+    return part;
+  }
+
+  private void expect(Census.Group group, ShardPart part) {
+    dividing = true;
+    for (int i = 0; i < part.getNodesCount(); i++) {
+      if (seats.get(part.getNodes(i)) instanceof PlannedNodeLoad planned
+          && !planned.groups.contains(group)) {
+        planned.lanes.add(
+            group.id(), i == 0 ? HotFork.PART_LOAD : LaneLoads.followersShareOf(HotFork.PART_LOAD));
+        planned.machine.expect(i == 0 ? part.getCommitsPerSecond() : 0);
+      }
+    }
+  }
+
+  /** Has the shard become these parts, which are in order. False if none begins inside it. */
+  boolean divide(Census.Group group, List<ShardPart> parts, String reason) {
+    List<ShardPart> named = new ArrayList<>();
+    for (ShardPart part : parts) {
+      if (part.getFrom() == group.row.getFrom()) {
+        named.add(part);
+      } else if (part.getFrom() < group.row.getTo()) {
+        int child = shardIds.next(_ -> true);
+        if (child == 0) {
+          return false;
+        }
+        named.add(part.toBuilder().setChild(child).build());
+      }
+    }
+    if (named.stream().allMatch(part -> part.getChild() == 0)) {
+      return false;
+    }
+    decide(
+        group,
+        "Dividing shard " + group.id() + ": " + reason,
+        update -> GroupChanges.beginDivision(update, group.id(), named));
+    return true;
+  }
+
   void setAbsent(NodeRow node, boolean absent) {
     rewrite(
         node,
@@ -411,7 +508,7 @@ public final class Plan {
   }
 
   void setSlow(NodeRow node, boolean slow) {
-    seat(node).ready &= !slow;
+    planned(node).ready &= !slow;
     rewrite(
         node,
         "Node " + node.getName() + (slow ? " answers late" : " answers in time again"),
@@ -424,8 +521,8 @@ public final class Plan {
   }
 
   private void rewrite(NodeRow node, String description, NodeRow.Builder next) {
-    seat(node).rowChanged = true;
-    seat(node).rowChangedByJoiners = false;
+    planned(node).rowChanged = true;
+    planned(node).rowChangedByJoiners = false;
     steps.add(
         new Step(
             description,
@@ -455,6 +552,7 @@ public final class Plan {
 
   private List<Step> take(Catalog.Update update) {
     List<Step> taken = steps.stream().filter(step -> step.holds().test(update)).toList();
+
     taken.forEach(step -> step.action().accept(update));
     return taken;
   }

@@ -12,39 +12,44 @@ import org.branchgraph.core.cluster.status.Census;
  */
 final class Remedies {
   private final Plan plan;
-  private final Seat from;
+  private final PlannedNodeLoad from;
   private final Census.Group group;
 
-  Remedies(Plan plan, Seat from, Census.Group group) {
+  Remedies(Plan plan, PlannedNodeLoad from, Census.Group group) {
     this.plan = plan;
     this.from = from;
     this.group = group;
   }
 
   /** To the replica whose lane and machine have the most time. */
-  boolean handOver(Predicate<Seat> hasRoom) {
+  boolean handOver(Predicate<PlannedNodeLoad> hasRoom) {
     return handOver(
         hasRoom,
-        Comparator.<Seat, Boolean>comparing(seat -> seat.machine.isStarved())
-            .thenComparingDouble(seat -> seat.strain(seat.lanes.busy(group))));
+        Comparator.<PlannedNodeLoad, Boolean>comparing(planned -> planned.machine.isStarved())
+            .thenComparingDouble(planned -> planned.strain(planned.lanes.busy(group))));
   }
 
-  boolean handOver(Predicate<Seat> hasRoom, Comparator<Seat> bestFirst) {
-    Optional<Seat> to =
-        plan.successors(group).filter(seat -> !seat.equals(from)).filter(hasRoom).min(bestFirst);
-    to.ifPresent(seat -> plan.prefer(group, seat.memberOf(group)));
+  boolean handOver(Predicate<PlannedNodeLoad> hasRoom, Comparator<PlannedNodeLoad> bestFirst) {
+    Optional<PlannedNodeLoad> to =
+        plan.successors(group)
+            .filter(planned -> !planned.equals(from))
+            .filter(hasRoom)
+            .min(bestFirst);
+    to.ifPresent(planned -> plan.prefer(group, planned.memberOf(group)));
     return to.isPresent();
   }
 
   /** Only a set with more nodes than a shard has replicas allows that. */
-  boolean moveWithinCopyset(Predicate<Seat> hasRoom, boolean urgent, String reason) {
+  boolean moveWithinCopyset(Predicate<PlannedNodeLoad> hasRoom, boolean urgent, String reason) {
     Copyset home = plan.home(group);
-    List<Seat> fit =
+    List<PlannedNodeLoad> fit =
         (home == null ? plan.working() : home.seats)
             .stream()
-                .filter(seat -> seat.ready && seat.hasDiskFor(group.bytes()) && hasRoom.test(seat))
+                .filter(
+                    planned ->
+                        planned.ready && planned.hasDiskFor(group.bytes()) && hasRoom.test(planned))
                 .toList();
-    Seat to = plan.target(group, from.memberOf(group), urgent, fit);
+    PlannedNodeLoad to = plan.target(group, from.memberOf(group), urgent, fit);
     if (to != null) {
       plan.move(group, from.memberOf(group), to, reason);
     }
@@ -52,7 +57,7 @@ final class Remedies {
   }
 
   /** Within its copyset if it can, or else to the best other set with a node that has room. */
-  boolean move(Predicate<Seat> hasRoom, Comparator<Copyset> bestFirst, String reason) {
+  boolean move(Predicate<PlannedNodeLoad> hasRoom, Comparator<Copyset> bestFirst, String reason) {
     return moveWithinCopyset(hasRoom, true, reason)
         || plan.copysets().stream()
             .filter(set -> !set.equals(plan.home(group)) && set.canTake(group.bytes()))
@@ -63,8 +68,8 @@ final class Remedies {
                     plan.rehome(group, set.seats.stream().filter(hasRoom).toList(), true, reason));
   }
 
-  private boolean canFollow(Seat seat) {
-    return !seat.machine.isStarved()
-        && seat.lanes.busy(group) + from.lanes.following(group) < Relief.OVERLOADED;
+  private boolean canFollow(PlannedNodeLoad planned) {
+    return !planned.machine.isStarved()
+        && planned.lanes.busy(group) + from.lanes.following(group) < OverloadRebalancer.OVERLOADED;
   }
 }

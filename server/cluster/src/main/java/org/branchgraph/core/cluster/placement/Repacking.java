@@ -49,8 +49,8 @@ final class Repacking {
       gatherings.remove(group.id());
       return;
     }
-    Seat from = plan.sender(group);
-    Seat to = plan.sender(parent);
+    PlannedNodeLoad from = plan.sender(group);
+    PlannedNodeLoad to = plan.sender(parent);
     double share = from.lanes.leading(group);
     // Parts that wait for the same cores would get more of them together.
     double stretch = from.machine.equals(to.machine) ? to.machine.stretch() : 1;
@@ -86,7 +86,7 @@ final class Repacking {
     if (!RangePlanner.isOpen(group.row) || !plan.isFree(group)) {
       return;
     }
-    Seat leader = plan.sender(group);
+    PlannedNodeLoad leader = plan.sender(group);
     double forks =
         leader.shardsAtWorkOn(leader.lanes.laneOf(group.id())).stream()
             .filter(each -> each.isPacked() && leader.isPreferredBy(each))
@@ -95,8 +95,8 @@ final class Repacking {
     boolean crowded =
         forks > (group.row.getCrowded() ? CROWDED / 2 : CROWDED)
             || group.row.getMembersList().stream()
-                .map(plan::seat)
-                .anyMatch(seat -> seat.available && !seat.hasDiskFor(0));
+                .map(plan::planned)
+                .anyMatch(planned -> planned.available && !planned.hasDiskFor(0));
     if (crowded != group.row.getCrowded()) {
       plan.decide(
           group,

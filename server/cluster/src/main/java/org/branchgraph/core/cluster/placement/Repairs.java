@@ -73,7 +73,7 @@ final class Repairs {
       copy(plan, group, null, "it has too few replicas");
     } else if (group.isWhole()) {
       members.reversed().stream()
-          .filter(member -> !plan.suits(group, member).test(plan.seat(member)))
+          .filter(member -> !plan.suits(group, member).test(plan.planned(member)))
           .findFirst()
           .ifPresent(member -> copy(plan, group, member, "it shared a host or a zone"));
     }
@@ -81,18 +81,18 @@ final class Repairs {
 
   /** A node that lost its disk gets its own replicas back, which keeps the cluster balanced. */
   private static void replace(Census census, Plan plan, Census.Group group, Member member) {
-    Seat seat = plan.seat(member);
+    PlannedNodeLoad planned = plan.planned(member);
     String reason = Invariants.present(trouble(census, member), "a reason");
-    if (!seat.available || !plan.suits(group, member).test(seat)) {
+    if (!planned.available || !plan.suits(group, member).test(planned)) {
       copy(plan, group, member, reason);
-    } else if (seat.canReceive(group) && plan.sender(group).canSend(group)) {
-      plan.move(group, member, seat, reason);
+    } else if (planned.canReceive(group) && plan.sender(group).canSend(group)) {
+      plan.move(group, member, planned, reason);
     }
   }
 
   private static void copy(Plan plan, Census.Group group, @Nullable Member leaving, String reason) {
     // A group that has all its members can wait.
-    Seat target = plan.target(group, leaving, !group.isWhole());
+    PlannedNodeLoad target = plan.target(group, leaving, !group.isWhole());
     if (target != null) {
       plan.move(group, leaving, target, reason);
     }

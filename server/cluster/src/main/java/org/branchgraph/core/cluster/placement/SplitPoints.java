@@ -5,6 +5,7 @@ import java.util.function.LongBinaryOperator;
 import java.util.function.LongToDoubleFunction;
 import java.util.stream.LongStream;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.cluster.BusiestBranch;
 import org.branchgraph.core.graph.Keys;
 
 /**
@@ -26,7 +27,8 @@ public final class SplitPoints {
    *     neighbours first would only delay the division of the busiest branch
    */
   public static long byLoad(Shard shard, long[] samples, double timesSplitLoad) {
-    double smallest = timesSplitLoad > Relief.VERY_HOT ? SMALLEST_SHARE : SMALLEST_NEIGHBOURS;
+    double smallest =
+        timesSplitLoad > OverloadRebalancer.VERY_HOT ? SMALLEST_SHARE : SMALLEST_NEIGHBOURS;
     return countBelow(shard, samples, shard.getTo()) < SAMPLES_MIN
         ? 0
         : cut(shard, (from, to) -> countBelow(shard, samples, to), smallest);
@@ -36,6 +38,27 @@ public final class SplitPoints {
   public static float shareAbove(Shard shard, long[] samples, long position) {
     float all = Math.max(1, countBelow(shard, samples, shard.getTo()));
     return 1 - countBelow(shard, samples, position) / all;
+  }
+
+  /** The branch that has most of the shard's samples, which are sorted. Empty if it has too few. */
+  public static BusiestBranch busiestBranch(Shard shard, long[] samples) {
+    long[] own =
+        Arrays.stream(samples).filter(at -> at >= shard.getFrom() && at < shard.getTo()).toArray();
+    int bestFrom = 0;
+    int bestTo = 0;
+    for (int from = 0, to = 1; to <= own.length; to++) {
+      from = Keys.layerAt(own[to - 1]) == Keys.layerAt(own[from]) ? from : to - 1;
+      if (to - from > bestTo - bestFrom) {
+        bestFrom = from;
+        bestTo = to;
+      }
+    }
+    BusiestBranch.Builder busiest = BusiestBranch.newBuilder();
+    if (bestTo - bestFrom >= SAMPLES_MIN) {
+      busiest.setId(Keys.layerAt(own[bestFrom])).setShare((float) (bestTo - bestFrom) / own.length);
+      Arrays.stream(own, bestFrom, bestTo).forEach(at -> busiest.addHashes((int) at));
+    }
+    return busiest.build();
   }
 
   private static long countBelow(Shard shard, long[] samples, long position) {

@@ -73,32 +73,33 @@ final class Stragglers {
         Math.max(SYNC_MILLIS, TIMES_USUAL * median(census, plan, NodeReport::getSyncMillis));
     double lateMillisMax = Math.max(LATE_MILLIS, TIMES_MOST * mostlyBelow(census, plan));
     double forkCommitsUsual = OUTSTANDING * plan.usualForkCommits();
-    for (Seat seat : plan.working()) {
-      String node = seat.node.getAddress();
-      boolean slow = seat.node.getSlow();
-      NodeReport report = reportOf(census, seat);
+    for (PlannedNodeLoad planned : plan.working()) {
+      String node = planned.node.getAddress();
+      boolean slow = planned.node.getSlow();
+      NodeReport report = reportOf(census, planned);
       long usual = report.getTravelMillis() - report.getLateMillis();
       int times = slow || changed.wasExtended(node) ? TIMES_USUAL_FOR_SUSPECT : TIMES_USUAL;
       boolean sendsLate =
           (report.getLateMillis() > lateMillisMax && report.getTravelMillis() > times * usual)
               || report.getResentShare() > resentMax;
       // Its load would make the next machine as late, and the mark would keep it from being shared.
-      boolean ownLoad = seat.machine.isFull() && seat.machine.forkCommits() > forkCommitsUsual;
-      seat.machine.congested |= sendsLate && ownLoad;
+      boolean ownLoad =
+          planned.machine.isFull() && planned.machine.forkCommits() > forkCommitsUsual;
+      planned.machine.congested |= sendsLate && ownLoad;
       boolean late =
           (sendsLate && !ownLoad)
               || report.getStolenShare() > stolenMax
               || (plan.isBusy()
                   && report.getSyncMillis() > syncMillisMax
-                  && !seat.machine.hasFullLane());
+                  && !planned.machine.hasFullLane());
       if (late != slow
           && changed.extend(node) >= (slow ? RECOVERED_AFTER_MILLIS : SLOW_AFTER_MILLIS)
-          && !seat.rowChanged) {
-        plan.setSlow(seat.node, late);
+          && !planned.rowChanged) {
+        plan.setSlow(planned.node, late);
         slow = late;
       }
       if (slow) {
-        seat.groups.forEach(group -> handOver(plan, seat, group));
+        planned.groups.forEach(group -> handOver(plan, planned, group));
       }
     }
   }
@@ -109,15 +110,17 @@ final class Stragglers {
    */
   private void suspectSelf(Census census, Plan plan) {
     Census.Group catalog = Invariants.present(census.group(CatalogMachine.GROUP), "the catalog");
-    Seat self = plan.sender(catalog);
+    PlannedNodeLoad self = plan.sender(catalog);
     // Its neighbours' messages do not leave the machine, so they are prompt even if that is late.
     boolean oneMachine =
-        plan.working().stream().allMatch(seat -> seat.machine.equals(self.machine));
+        plan.working().stream().allMatch(planned -> planned.machine.equals(self.machine));
     OptionalLong travel =
         plan.working().stream()
-            .filter(seat -> oneMachine ? !seat.equals(self) : !seat.machine.equals(self.machine))
-            .filter(seat -> !seat.node.getSlow())
-            .mapToLong(seat -> reportOf(census, seat).getTravelMillis())
+            .filter(
+                planned ->
+                    oneMachine ? !planned.equals(self) : !planned.machine.equals(self.machine))
+            .filter(planned -> !planned.node.getSlow())
+            .mapToLong(planned -> reportOf(census, planned).getTravelMillis())
             .min();
     if (travel.isPresent()) {
       travelMillisMin = Math.min(travelMillisMin, travel.getAsLong());
@@ -143,17 +146,17 @@ final class Stragglers {
 
   private static double[] sorted(Census census, Plan plan, ToDoubleFunction<NodeReport> figure) {
     return plan.working().stream()
-        .map(seat -> reportOf(census, seat))
+        .map(planned -> reportOf(census, planned))
         .mapToDouble(figure)
         .sorted()
         .toArray();
   }
 
-  private static NodeReport reportOf(Census census, Seat seat) {
-    return Invariants.present(census.report(seat.node.getAddress()), "a working node's report");
+  private static NodeReport reportOf(Census census, PlannedNodeLoad planned) {
+    return Invariants.present(census.report(planned.node.getAddress()), "a working node's report");
   }
 
-  private static void handOver(Plan plan, Seat from, Census.Group group) {
+  private static void handOver(Plan plan, PlannedNodeLoad from, Census.Group group) {
     if (from.isPreferredBy(group) && plan.isFree(group)) {
       // The successor's lane counts what it has just been given, so busy shards part.
       var unused =

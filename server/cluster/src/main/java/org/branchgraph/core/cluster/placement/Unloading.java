@@ -43,10 +43,11 @@ final class Unloading {
 
   private static final double FILLS_MACHINE = 0.8;
 
+  private final Census census;
   private final Plan plan;
   private final Rules rules;
   private final BusyLane lane;
-  private final Seat from;
+  private final PlannedNodeLoad from;
 
   /** A machine that leads no more commits a second counts as leading none. */
   private final double little;
@@ -57,15 +58,16 @@ final class Unloading {
   /** Those that it leads, and that may be changed now. */
   private final List<Census.Group> shards;
 
-  Unloading(Plan plan, Rules rules, BusyLane lane) {
+  Unloading(Census census, Plan plan, BusyLane lane) {
+    this.census = census;
     this.plan = plan;
-    this.rules = rules;
+    rules = census.rules;
     this.lane = lane;
-    from = lane.seat();
+    from = lane.planned();
     double[] led =
         plan.working().stream()
-            .filter(seat -> seat.ready)
-            .map(seat -> seat.machine)
+            .filter(planned -> planned.ready)
+            .map(planned -> planned.machine)
             .distinct()
             .mapToDouble(Machine::forkCommits)
             .toArray();
@@ -75,9 +77,7 @@ final class Unloading {
             ? Double.POSITIVE_INFINITY
             : Arrays.stream(led).filter(commits -> commits > little).average().orElse(0);
     shards =
-        lane.shards().stream()
-            .filter(group -> plan.isFree(group) && group.hasMajority() && !plan.hasBacklog(group))
-            .filter(group -> from.isPreferredBy(group) && from.equals(plan.sender(group)))
+        lane.changeableShards(plan).stream()
             .filter(group -> from.share(group) >= SHARE_MIN)
             // What forks inherit is read from the same replica, whoever leads.
             .filter(
@@ -129,9 +129,9 @@ final class Unloading {
   }
 
   private boolean move(Census.Group group) {
-    double busyMin = isDominant(group) ? WORTH_A_COPY : Relief.OVERLOADED;
+    double busyMin = isDominant(group) ? WORTH_A_COPY : OverloadRebalancer.OVERLOADED;
     // A starved lane that keeps up at all does better than a cold one, and its spell will pass.
-    return lane.busy() > (from.machine.isStarved() ? Relief.SATURATED : busyMin)
+    return lane.busy() > (from.machine.isStarved() ? OverloadRebalancer.SATURATED : busyMin)
         && group.isWhole()
         && !plan.hasColdLeader(group)
         && !plan.isRepairing()
@@ -145,7 +145,7 @@ final class Unloading {
   }
 
   private boolean splitWithinSet(Census.Group group) {
-    return split(group, seat -> hasRoomForPart(seat, group));
+    return split(group, planned -> hasRoomForPart(planned, group));
   }
 
   /** So that a part can then be copied to another set. */
@@ -153,30 +153,30 @@ final class Unloading {
     return lane.busy() > WORTH_A_COPY
         && isDominant(group)
         && !plan.hasColdLeader(group)
-        && plan.working().stream().anyMatch(seat -> hasRoomForPart(seat, group))
+        && plan.working().stream().anyMatch(planned -> hasRoomForPart(planned, group))
         && split(
             group,
-            seat ->
-                seat.equals(from)
-                    || !(seat.machine.isStarved()
-                        || wouldCrowd(seat, group.commitsPerSecond() / 2)));
+            planned ->
+                planned.equals(from)
+                    || !(planned.machine.isStarved()
+                        || wouldCrowd(planned, group.commitsPerSecond() / 2)));
   }
 
   /** A part that is much the larger keeps its warm node. */
-  private boolean split(Census.Group group, Predicate<Seat> takesPart) {
-    Optional<Seat> to =
+  private boolean split(Census.Group group, Predicate<PlannedNodeLoad> takesPart) {
+    Optional<PlannedNodeLoad> to =
         plan.successors(group)
-            .filter(seat -> canSplit(group) && takesPart.test(seat))
-            .min(Comparator.comparingDouble(seat -> seat.strain(seat.lanes.mean())));
+            .filter(planned -> canSplit(group) && takesPart.test(planned))
+            .min(Comparator.comparingDouble(planned -> planned.strain(planned.lanes.mean())));
     boolean upperStays = group.leading().getLoadAboveSplit() > DOMINANT;
     long position = group.leading().getLoadSplit();
     to.ifPresent(
-        seat ->
+        planned ->
             plan.split(
                 group,
                 position,
-                upperStays ? seat : from,
-                upperStays ? from : seat,
+                upperStays ? planned : from,
+                upperStays ? from : planned,
                 "it is too busy for one lane"));
     return to.isPresent();
   }
@@ -185,26 +185,31 @@ final class Unloading {
     return group.leading().getLoadSplit() != 0
         && BusyLane.requestsOf(group) > rules.getSplitLoad()
         // Only further nodes make up for the second round.
-        && (cutsNoBranch(group) || plan.working().size() > rules.getReplicas());
+        && (cutsNoBranch(group)
+            || (plan.working().size() > rules.getReplicas() && !isOnlyCold(group)));
   }
 
-  private boolean hasRoomForPart(Seat seat, Census.Group group) {
+  private boolean isOnlyCold(Census.Group group) {
+    return plan.hasColdLeader(group) && new HotFork(census, plan, lane, group).fitsOneLane();
+  }
+
+  private boolean hasRoomForPart(PlannedNodeLoad planned, Census.Group group) {
     double above = group.leading().getLoadAboveSplit();
     double part = Math.min(above, 1 - above);
-    return fits(seat, seat.lanes.least(), part * from.costOfLeading(group))
-        && !wouldCrowd(seat, part * group.commitsPerSecond());
+    return fits(planned, planned.lanes.least(), part * from.costOfLeading(group))
+        && !wouldCrowd(planned, part * group.commitsPerSecond());
   }
 
-  private Predicate<Seat> hasRoomFor(double cost, Census.Group group) {
+  private Predicate<PlannedNodeLoad> hasRoomFor(double cost, Census.Group group) {
     return to -> fits(to, to.lanes.busy(group), cost) && !wouldCrowd(to, group.commitsPerSecond());
   }
 
-  private boolean wouldCrowd(Seat to, double commits) {
+  private boolean wouldCrowd(PlannedNodeLoad to, double commits) {
     double led = to.machine.forkCommits();
     return !to.machine.equals(from.machine) && led > little && led + commits > forkCommitsMax;
   }
 
-  private boolean fits(Seat to, double busy, double cost) {
+  private boolean fits(PlannedNodeLoad to, double busy, double cost) {
     return !to.machine.isStarved()
         && busy + cost * plan.stretchAt(to) < RECEIVER_BELOW * lane.busy();
   }

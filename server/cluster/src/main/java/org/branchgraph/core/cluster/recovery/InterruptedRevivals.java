@@ -12,12 +12,11 @@ import java.util.stream.Stream;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.RevivalLog;
 import org.branchgraph.core.cluster.NodeParts;
 import org.branchgraph.core.cluster.NodeState;
-import org.branchgraph.core.cluster.Standing;
+import org.branchgraph.core.cluster.ServingLease;
 import org.branchgraph.core.cluster.hosting.Hosting;
 import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Method;
@@ -50,18 +49,18 @@ public final class InterruptedRevivals {
   private final Store store;
   private final NodeState state;
   private final CatalogService catalog;
-  private final Standing standing;
+  private final ServingLease servingLease;
   private final BooleanSupplier isClaimed;
   private RevivalDoubt doubt;
   private Promise<Done> rounds = Promise.of(Done.DONE);
 
-  InterruptedRevivals(NodeParts parts, Standing standing, BooleanSupplier isClaimed) {
+  InterruptedRevivals(NodeParts parts, ServingLease servingLease, BooleanSupplier isClaimed) {
     rpc = parts.rpc();
     lane = rpc.lane();
     store = parts.store();
     state = new NodeState(store);
     catalog = parts.catalog();
-    this.standing = standing;
+    this.servingLease = servingLease;
     this.isClaimed = isClaimed;
     doubt = state.revivalDoubt();
     rpc.serve(REQUIRE_UNCLAIMED, (slot, request) -> requireUnclaimed());
@@ -76,17 +75,15 @@ public final class InterruptedRevivals {
 
   /** Waits until the consent is on the disk. */
   void noteConsent(RevivalClaim claim) {
-    if (ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view())) {
-      RevivalDoubt earlier = isOpen() ? doubt : RevivalDoubt.getDefaultInstance();
-      set(
-          RevivalDoubt.newBuilder()
-              .setClaim(claim.getId())
-              .setRevivals(RevivalLog.ids(catalog.view()).size())
-              .addAllUnheard(union(earlier.getUnheardList(), claim.getReceiversList()))
-              .addAllLost(union(earlier.getLostList(), claim.getLostList())));
-      Hosting.flush(lane, store);
-      start();
-    }
+    RevivalDoubt earlier = isOpen() ? doubt : RevivalDoubt.getDefaultInstance();
+    set(
+        RevivalDoubt.newBuilder()
+            .setClaim(claim.getId())
+            .setRevivals(RevivalLog.ids(catalog.view()).size())
+            .addAllUnheard(union(earlier.getUnheardList(), claim.getReceiversList()))
+            .addAllLost(union(earlier.getLostList(), claim.getLostList())));
+    Hosting.flush(lane, store);
+    start();
   }
 
   /** An operator has said that its data is gone. Waits until that is on the disk. */
@@ -157,7 +154,7 @@ public final class InterruptedRevivals {
                         ? row.getName()
                         : node)
             .collect(Collectors.joining(", "));
-    standing.exclude(
+    servingLease.exclude(
         "a revival was interrupted, and may have taken effect on %s; start those nodes, or if one's data is gone for good, run `branchgraph retire NODE --lost --node-key KEY`"
             .formatted(names),
         PAUSE_MILLIS);

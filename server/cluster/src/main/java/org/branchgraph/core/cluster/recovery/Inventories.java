@@ -10,7 +10,6 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogService;
-import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Delta;
 import org.branchgraph.core.cluster.NodeParts;
 import org.branchgraph.core.cluster.NodeReport;
@@ -99,7 +98,7 @@ public final class Inventories {
   /** Throws unless all of the nodes answer. */
   List<ReplicaInventory> replicasOn(List<String> nodes, Deadline deadline) {
     Empty request = Empty.getDefaultInstance();
-    boolean allKnowTerms = ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view());
+
     return Parallel.map(
             lane,
             nodes,
@@ -107,7 +106,6 @@ public final class Inventories {
             node -> rpc.call(node, Exchange.CONTROL_SLOT, TAKE, request, deadline).await())
         .stream()
         .flatMap(node -> node.getReplicasList().stream())
-        .map(replica -> allKnowTerms ? replica : replica.toBuilder().clearLastTerm().build())
         .toList();
   }
 

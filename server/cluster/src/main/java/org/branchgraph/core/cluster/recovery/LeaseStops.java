@@ -26,6 +26,7 @@ import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.runtime.TimeLimits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,14 +45,11 @@ public final class LeaseStops {
   public static final CatalogTable<LeaseStop> TABLE =
       new CatalogTable<>("lease-stop", LeaseStop.parser());
 
-  /** Within an era, the cluster's clock gains up to half a percent, and takes steps of a second. */
-  private static final long WAIT_MILLIS = CommitLease.MILLIS + 10_000;
+  private static final long WAIT_MILLIS = TimeLimits.MILLIS.leaseWait();
 
-  /** No node is given up before its row is so old, and then only if no process is there. */
-  private static final long GIVE_UP_MILLIS_MIN = 150_000;
+  private static final long GIVE_UP_MILLIS_MIN = TimeLimits.MILLIS.giveUpMin();
 
-  /** For one that may only be cut off. It has taken no commits for five minutes by then. */
-  private static final long GIVE_UP_MILLIS_MAX = 900_000;
+  private static final long GIVE_UP_MILLIS_MAX = TimeLimits.MILLIS.giveUpMax();
 
   private static final long PERIOD_MILLIS = 10_000;
   private static final long PROBE_MILLIS = 1000;

@@ -12,17 +12,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Delta;
-import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.RevivalLog;
 import org.branchgraph.core.catalog.RevivalRecord;
 import org.branchgraph.core.cluster.GroupChanges;
 import org.branchgraph.core.cluster.NodeParts;
 import org.branchgraph.core.cluster.RetiredKeys;
-import org.branchgraph.core.cluster.Standing;
+import org.branchgraph.core.cluster.ServingLease;
 import org.branchgraph.core.cluster.hosting.Hosting;
 import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Identity;
@@ -77,7 +77,7 @@ public final class Rejoining implements Identity {
   private final SetAside setAside;
   private final CatalogService catalog;
   private final long disk;
-  private final Standing standing;
+  private final ServingLease servingLease;
   private final InterruptedRevivals interrupted;
   private final LongSupplier ownCertificate;
 
@@ -90,7 +90,7 @@ public final class Rejoining implements Identity {
   private volatile long cluster;
   private volatile Set<Long> retiredKeys = Set.of();
 
-  public Rejoining(NodeParts parts, long disk, Standing standing) {
+  public Rejoining(NodeParts parts, long disk, ServingLease servingLease) {
     rpc = parts.rpc();
     lane = rpc.lane();
     network = parts.rejoinNetwork();
@@ -98,10 +98,10 @@ public final class Rejoining implements Identity {
     setAside = parts.setAside();
     catalog = parts.catalog();
     this.disk = disk;
-    this.standing = standing;
+    this.servingLease = servingLease;
     claimEnd = lane.deadline(0);
     nextWarning = lane.deadline(0);
-    interrupted = new InterruptedRevivals(parts, standing, () -> !claimEnd.passed());
+    interrupted = new InterruptedRevivals(parts, servingLease, () -> !claimEnd.passed());
 
     readIdentity();
     catalog.watch(List.of(RevivalLog.TABLE), this::readIdentity);
@@ -119,7 +119,7 @@ public final class Rejoining implements Identity {
 
   private void readIdentity() {
     revival = Iterables.getLast(RevivalLog.ids(catalog.view()), 0L);
-    cluster = Figure.CLUSTER_ID.in(catalog.view());
+    cluster = CatalogScalar.CLUSTER_ID.in(catalog.view());
   }
 
   private void readRetiredKeys() {
@@ -282,7 +282,7 @@ public final class Rejoining implements Identity {
       // It gets no catalog that would end its replicas, and they may be a majority.
       startAfresh(node);
     } else if (notice.getCatalogVersion() >= catalog.view().version()) {
-      standing.exclude(
+      servingLease.exclude(
           "all nodes of this host have retired, so its key is shut out; to take this node back, give"
               + " its host a new certificate, and run `branchgraph retire NODE --cancel`",
           EXCLUSION_MILLIS,

@@ -1,7 +1,7 @@
 package org.branchgraph.core.cluster.recovery;
 
+import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Figure;
 import org.jspecify.annotations.Nullable;
 
 /** Data that a node has put out of use, which only an operator erases. Thread-safe. */
@@ -9,7 +9,7 @@ public interface SetAside {
   /** A cluster, and how many revivals it has had. */
   record History(long cluster, long revivals) {
     public static History of(CatalogView view) {
-      return new History(Figure.CLUSTER_ID.in(view), Figure.REVIVALS.in(view));
+      return new History(CatalogScalar.CLUSTER_ID.in(view), CatalogScalar.REVIVALS.in(view));
     }
   }
 

@@ -15,8 +15,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.branchgraph.api.Revival;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.Catalog;
-import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.KeptStamps;
 import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.catalog.RevivedMirrors;
@@ -118,8 +119,7 @@ record ShardRevivals(Casualties casualties, List<Plan> plans) {
   private static void tellIfLive(Catalog.Update update, int layer, long retiredIn) {
     String key = Integer.toString(layer);
     if (update.branch(layer) instanceof Branch branch
-        && branch.getDeletedAt() == 0
-        && !branch.getMirror()
+        && BranchStatus.of(branch).isWritable()
         && branch.getEpoch() != retiredIn
         && update.get(LayerStates.UNTOLD, key) == null) {
       long epoch = Math.max(branch.getEpoch(), retiredIn);
@@ -135,11 +135,11 @@ record ShardRevivals(Casualties casualties, List<Plan> plans) {
   }
 
   private static LayerState.Life lifeOf(Branch.Builder branch) {
-    return branch.getDeletedAt() == 0 ? LayerState.Life.LIVE : LayerState.Life.RETIRED;
+    return BranchStatus.of(branch).isLive() ? LayerState.Life.LIVE : LayerState.Life.RETIRED;
   }
 
   void write(Catalog.Update update, long now) {
-    long revival = Figure.REVIVALS.in(update) + 1;
+    long revival = CatalogScalar.REVIVALS.in(update) + 1;
     for (Plan plan : plans) {
       if (!plan.parts().isEmpty()) {
         write(update, plan, revival, now);
@@ -156,7 +156,7 @@ record ShardRevivals(Casualties casualties, List<Plan> plans) {
         .forEach((layer, epoch) -> tellIfLive(update, layer, epoch));
     casualties.markAbsent(update);
     // A survivor may have missed the cluster's version, so the shards are told again.
-    Figure.VERSION_LOGGED.set(update, 0);
+    CatalogScalar.VERSION_LOGGED.set(update, 0);
   }
 
   private static void write(Catalog.Update update, Plan plan, long revival, long now) {

@@ -12,11 +12,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Comparison;
-import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.KeptStamps;
 import org.branchgraph.core.catalog.Resumption;
 import org.branchgraph.core.catalog.Resumptions;
@@ -57,13 +58,16 @@ public final class TornCommits {
     nextPartial = router.lane().deadline(PARTIAL_PAUSE_MILLIS);
   }
 
-  /** For the node that has the duties. It does not wait. */
+  /**
+   * For the node that has the duties. It does not wait. Shards of the first version do not note the
+   * commits that they share, so there is nothing to compare yet.
+   */
   public void startIfDue() {
     CatalogView view = catalog.view();
     if (checking.isDone()
         && ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, view)
         && Resumptions.last(view) instanceof Resumption last
-        && last.getEra() != Figure.ERA_CHECKED.in(view)
+        && last.getEra() != CatalogScalar.ERA_CHECKED.in(view)
         && (last.getAwaitedCount() == 0 || (allowsPartial(view) && nextPartial.passed()))) {
       nextPartial = router.lane().deadline(PARTIAL_PAUSE_MILLIS);
       checking = router.lane().start(() -> check(view, last));
@@ -104,7 +108,7 @@ public final class TornCommits {
       catalog.change(
           router.lane().deadline(UPDATE_MILLIS),
           update -> {
-            if (Figure.ERA_CHECKED.in(update) != era
+            if (CatalogScalar.ERA_CHECKED.in(update) != era
                 && Objects.equals(earlier, Resumptions.comparison(update, era))) {
               record(update, next.build(), whole, kept);
             }
@@ -115,7 +119,7 @@ public final class TornCommits {
   private static void record(
       Catalog.Update update, Comparison comparison, boolean whole, Map<Shard, Long> kept) {
     if (whole) {
-      Figure.ERA_CHECKED.set(update, comparison.getEra());
+      CatalogScalar.ERA_CHECKED.set(update, comparison.getEra());
     } else {
       Resumptions.record(update, comparison);
     }
@@ -146,7 +150,8 @@ public final class TornCommits {
       merges.addAll(list.getMergesList());
     }
     for (DecidedMerge merge : merges) {
-      if (view.branch(merge.getLayer()) instanceof Branch target && target.getDeletedAt() == 0) {
+      if (view.branch(merge.getLayer()) instanceof Branch target
+          && BranchStatus.of(target).isLive()) {
         view.shardsOf(merge.getLayer())
             .forEach(shard -> expectedOf.apply(shard.getId()).addMerges(merge));
       }

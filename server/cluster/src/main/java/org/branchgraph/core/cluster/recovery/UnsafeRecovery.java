@@ -16,11 +16,11 @@ import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Delta;
 import org.branchgraph.core.catalog.Draft;
-import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Quarantine;
@@ -309,7 +309,7 @@ public final class UnsafeRecovery {
     List<String> nodes = shards.casualties().answering();
     RevivalRecord.Builder record = newRecord();
     nodes.forEach(node -> record.addDisks(NodeRoster.row(view, node).getDisk()));
-    long number = Figure.REVIVALS.in(view) + lane.random().nextInt(LEAP_MIN, LEAP_MAX);
+    long number = CatalogScalar.REVIVALS.in(view) + lane.random().nextInt(LEAP_MIN, LEAP_MAX);
     long now = clock.now();
     // An update does not see its own writes, so each step is one of its own.
     List<Consumer<Catalog.Update>> steps =

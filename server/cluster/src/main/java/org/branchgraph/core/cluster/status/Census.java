@@ -17,6 +17,7 @@ import org.branchgraph.core.cluster.GroupChanges;
 import org.branchgraph.core.cluster.NodeReport;
 import org.branchgraph.core.cluster.NodeReportOrBuilder;
 import org.branchgraph.core.cluster.NodeRoster;
+import org.branchgraph.core.cluster.Offer;
 import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.cluster.ReplicaReport;
 import org.branchgraph.core.cluster.Rules;
@@ -130,6 +131,7 @@ public final class Census {
   private final List<NodeReport> answers;
   private final Map<String, NodeReport> reports = new HashMap<>();
   private final Map<Integer, Group> groups = new LinkedHashMap<>();
+  private final Map<Integer, Double> offered = new HashMap<>();
   private final ListMultimap<String, Group> hosted = ArrayListMultimap.create();
 
   public Census(CatalogView view, List<NodeReport> answers) {
@@ -162,6 +164,9 @@ public final class Census {
       return;
     }
     reports.put(node.getAddress(), node);
+    for (Offer offer : node.getOffersList()) {
+      offered.merge(offer.getBranch(), (double) offer.getTransactionsPerSecond(), Double::sum);
+    }
     for (ReplicaReport replica : node.getReplicasList()) {
       Group group = groups.get(replica.getGroup());
       if (group != null) {
@@ -182,6 +187,11 @@ public final class Census {
   public boolean isBusy() {
     return areBusy(reports.values())
         && (areBusy(reports.values(), SYNC_READS_PER_NODE) || !receivesSyncs());
+  }
+
+  /** The transactions a second that clients want of the branch; 0 unless they are many. */
+  public double offeredTo(int branch) {
+    return offered.getOrDefault(branch, 0.0);
   }
 
   public boolean receivesSyncs() {

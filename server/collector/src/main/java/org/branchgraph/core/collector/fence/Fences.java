@@ -1,12 +1,10 @@
 package org.branchgraph.core.collector.fence;
 
-import static java.util.stream.Collectors.toSet;
 import static org.branchgraph.core.net.Exchange.CONTROL_SLOT;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,7 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
@@ -29,7 +26,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
-import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.runtime.TimeLimits;
 import org.branchgraph.core.transaction.session.Session;
 
 /** The coordinator's side of the fence: it polls every node, once for any number of branches. */
@@ -37,8 +34,7 @@ public final class Fences {
   /** A longer pause between polls starts the count of each node's silence anew. */
   public static final long POLL_MILLIS_MAX = 10_000;
 
-  /** A silent node that an operator has retired is given up after this long. */
-  private static final long RETIRED_SILENCE_MILLIS = 150_000;
+  private static final long RETIRED_SILENCE_MILLIS = TimeLimits.MILLIS.retiredSilence();
 
   /** No transaction lasts this long, even with room for clocks that differ. */
   private static final long LIFETIME =
@@ -46,9 +42,6 @@ public final class Fences {
 
   private static final long ANSWER_MILLIS = 1000;
   private static final long NOTICE_MILLIS = 2500;
-  private static final long QUIET_COMMITS_PER_SECOND = 500;
-  private static final int BUSY_HOST_GRADES = 1;
-  private static final FenceReport NO_REPORT = FenceReport.getDefaultInstance();
   private static final long REPOLL_MILLIS = 50;
 
   /**
@@ -204,36 +197,10 @@ public final class Fences {
     return silentMillis(node, nanos) > RETIRED_SILENCE_MILLIS && (row == null || row.getRetiring());
   }
 
-  /**
-   * Work should neither wait for a noisy machine nor slow a busy one. The order is otherwise the
-   * same in every pass, since a node that is given work connects to most others. Those that serve
-   * their copysets' pooled reads come late.
-   */
   private List<String> quietFirst(Map<String, FenceReport> reports) {
-    double mean =
-        reports.values().stream().mapToLong(FenceReport::getCommitsPerSecond).average().orElse(0);
-    double limit = Math.max(mean, QUIET_COMMITS_PER_SECOND);
-    Predicate<String> isBusy =
-        node -> reports.getOrDefault(node, NO_REPORT).getCommitsPerSecond() > limit;
     CatalogView view = catalog.view();
-    Map<String, NodeRow> rows = view.rows(CatalogTable.NODES, "");
-    Set<String> busyHosts =
-        Maps.filterKeys(rows, isBusy::test).values().stream()
-            .map(NodeRow::getHost)
-            .collect(toSet());
-    Map<String, Integer> grades = new HashMap<>();
-    rows.forEach(
-        (node, row) ->
-            grades.put(
-                node,
-                HostNoise.grade(view, row)
-                    + (busyHosts.contains(row.getHost()) ? BUSY_HOST_GRADES : 0)));
-    return reports.keySet().stream()
-        .sorted(
-            Comparator.<String, Boolean>comparing(isBusy::test)
-                .thenComparing(node -> grades.getOrDefault(node, Integer.MAX_VALUE))
-                .thenComparing(Router.POOLING_ORDER.reversed()))
-        .toList();
+    return WorkerOrder.quietFirst(
+        reports, view.rows(CatalogTable.NODES, ""), row -> HostNoise.grade(view, row));
   }
 
   /** A node that joins or comes back says so first, and then begins no transaction in the past. */

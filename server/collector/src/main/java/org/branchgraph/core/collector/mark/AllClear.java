@@ -2,6 +2,7 @@ package org.branchgraph.core.collector.mark;
 
 import java.util.Objects;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.CatalogView;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,6 @@ public record AllClear(CatalogView catalog, long stamp, boolean keptByForks) {
     } else if (after.getParent() == 0 || after.getMirror() || after.hasDescent()) {
       return false;
     }
-    return after.getDeletedAt() == 0 ? before == null : !keptByForks;
+    return BranchStatus.of(after).isLive() ? before == null : !keptByForks;
   }
 }

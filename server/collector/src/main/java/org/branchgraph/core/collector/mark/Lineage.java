@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.view.Layer;
@@ -34,7 +34,7 @@ final class Lineage {
     int alone = plan.getAlone();
     IntPredicate counts = id -> alone == 0 || id == alone;
     for (Branch heir : catalog.branches().toList()) {
-      Branch branch = isSwept(heir) && counts.test(heir.getId()) ? heir : null;
+      Branch branch = BranchStatus.of(heir).isSwept() && counts.test(heir.getId()) ? heir : null;
       while (branch != null && !branches.containsKey(branch.getId())) {
         // A fork of a time before its parent began inherits nothing from that parent.
         Layer origin = Snapshots.origin(catalog, branch);
@@ -85,16 +85,12 @@ final class Lineage {
 
   boolean isLive(int layer) {
     Branch branch = branches.get(layer);
-    return branch != null && branch.getDeletedAt() == 0;
+    return branch != null && BranchStatus.of(branch).isLive();
   }
 
   boolean isSwept(int layer) {
     Branch branch = branches.get(layer);
-    return branch != null && isSwept(branch);
-  }
-
-  private static boolean isSwept(Branch branch) {
-    return branch.getDeletedAt() == 0 && !branch.getMirror() && !Quarantine.covers(branch);
+    return branch != null && BranchStatus.of(branch).isSwept();
   }
 
   /** The layer below this one, or 0. */

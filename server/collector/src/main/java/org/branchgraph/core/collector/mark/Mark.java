@@ -15,6 +15,7 @@ import java.util.function.Function;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.collector.scan.StepTimes;
+import org.branchgraph.core.collector.scan.StepTimes.Count;
 import org.branchgraph.core.collector.scan.StepTimes.Step;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Account;
@@ -50,11 +51,16 @@ public final class Mark implements AutoCloseable {
   /** For a suspect or one of its links, while they are sorted. */
   private static final int BYTES_PER_LISTED = 64;
 
-  /** Those that a worker reports, such as a shard that it cannot read, which no revision cures. */
+  /**
+   * Those that a worker reports, such as a shard that it cannot read, which no revision cures. In a
+   * row.
+   */
   private static final int PROBLEMS_MAX = 2;
 
-  /** Each takes up to 2 MB. */
-  private static final int PAGES_AHEAD = 8;
+  /** A page takes up to 2 MB, and those that are fetched ahead get half of a lot's memory. */
+  private static final int BYTES_PER_PAGE_AHEAD = 4 << 20;
+
+  private static final int PAGES_AHEAD_MIN = 8;
 
   private static final int REVISIONS_MIN = 4;
   private static final long REPOLL_MILLIS = 1000;
@@ -141,6 +147,7 @@ public final class Mark implements AutoCloseable {
       finish(progress);
     }
     finished = plan;
+    times.add(Count.BATCHES, state.getDeliveries());
     keepAlive();
   }
 
@@ -153,8 +160,11 @@ public final class Mark implements AutoCloseable {
     return plan.getWorkersCount();
   }
 
-  /** With it, any node can ask the {@link MarkWorkers}. */
+  /** With it, any node can ask the {@link MarkWorkers}. Throws once none could answer. */
   public MarkPlan finishedPlan() {
+    if (beyondRepair != null) {
+      throw beyondRepair;
+    }
     return finished;
   }
 
@@ -187,6 +197,7 @@ public final class Mark implements AutoCloseable {
     while (lane.start(attempt).settle() instanceof Failure failure) {
       revise(failure);
     }
+    problems = 0;
   }
 
   private void revise(Failure cause) {
@@ -199,6 +210,7 @@ public final class Mark implements AutoCloseable {
       throw cause;
     }
     LOG.info("The mark goes on after trouble with a worker: {}", cause.getMessage());
+    times.add(Count.MARK_REVISIONS, 1);
     plan =
         plan.toBuilder()
             .setRevision(plan.getRevision() + 1)
@@ -238,7 +250,8 @@ public final class Mark implements AutoCloseable {
                 .callAll(
                     MarkCalls.REACH,
                     share -> Sightings.newBuilder().setMark(share).setStage(next).build()));
-        awaitStage(progress);
+        Step step = next == TraceStage.SHORTCUTS ? Step.SHORTCUTS : Step.TRACE;
+        times.run(step, () -> awaitStage(progress));
       }
     }
   }
@@ -316,7 +329,7 @@ public final class Mark implements AutoCloseable {
   private List<SuspectsPage> nextPages(long bytesMax, Account memory) {
     List<SuspectsPage> pages = new ArrayList<>();
     for (long count = 0; count * BYTES_PER_LISTED < bytesMax && listedWorkers < workerCount(); ) {
-      SuspectsPage page = ask(this::nextPage);
+      SuspectsPage page = ask(workers -> nextPage(workers, bytesMax));
       pages.add(page);
       count +=
           (long) page.getDegreesCount()
@@ -330,7 +343,7 @@ public final class Mark implements AutoCloseable {
   }
 
   /** A replacement numbers its vertices otherwise, so its list is taken from the start. */
-  private SuspectsPage nextPage(MarkWorkers workers) {
+  private SuspectsPage nextPage(MarkWorkers workers, long bytesMax) {
     if (listedRevision != workers.plan().getRevision()) {
       listedRevision = workers.plan().getRevision();
       listedVertices = 0;
@@ -340,7 +353,8 @@ public final class Mark implements AutoCloseable {
       return suspects(workers, listedWorkers, listedVertices).await();
     }
     // Most workers have one page, and asking them in turn would add up all their delays.
-    int end = Math.min(workerCount(), listedWorkers + PAGES_AHEAD);
+    long ahead = Math.max(PAGES_AHEAD_MIN, bytesMax / BYTES_PER_PAGE_AHEAD);
+    long end = Math.min(workerCount(), listedWorkers + ahead);
     for (int worker = listedWorkers; worker < end; worker++) {
       firstPages.computeIfAbsent(worker, each -> suspects(workers, each, 0));
     }

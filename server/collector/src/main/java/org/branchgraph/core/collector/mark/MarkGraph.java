@@ -37,12 +37,12 @@ final class MarkGraph {
   /** Vertices that stand for no entity, and whose targets are roots. */
   private final ListMultimap<TraceStage, Integer> roots = ArrayListMultimap.create();
 
-  private Bequests bequests;
+  private ForkOnlyLinks forkOnlyLinks;
 
   MarkGraph(Lineage lineage) {
     this.lineage = lineage;
     homes = new Homes(lineage, vertices);
-    bequests = new Bequests(lineage);
+    forkOnlyLinks = new ForkOnlyLinks(lineage);
   }
 
   /** The most memory that tracing this will take, if one worker does it alone. */
@@ -55,7 +55,7 @@ final class MarkGraph {
     return (long) VERTEX_BYTES * scan.getEntitiesCount()
         + Long.BYTES * fingerprints
         + Homes.bytesFor(scan)
-        + Bequests.bytesFor(scan);
+        + ForkOnlyLinks.bytesFor(scan);
   }
 
   /** Returns the vertex of the first entity; those of the others follow it. */
@@ -88,7 +88,7 @@ final class MarkGraph {
     if (reported != 0 && scan.getWrittenCount() > 0) {
       writtenLists.set(addList(layer, scan.getWrittenList()));
     }
-    bequests.add(scan);
+    forkOnlyLinks.add(scan);
     scan.getGapsList().forEach(gap -> homes.addGap(layer, gap));
     return first;
   }
@@ -103,7 +103,7 @@ final class MarkGraph {
                 away(stageOf(vertices.layer(vertex))).set(vertex);
               });
     }
-    bequests.forEachInherited(
+    forkOnlyLinks.forEachInherited(
         (link, layer) -> {
           if (link.hasSource()) {
             addLink(TraceStage.FORKS, layer, link.getSource(), link.getTarget());
@@ -111,7 +111,7 @@ final class MarkGraph {
             addRoots(layer, TraceStage.FORKS, List.of(link.getTarget()));
           }
         });
-    bequests = new Bequests(lineage);
+    forkOnlyLinks = new ForkOnlyLinks(lineage);
     return Done.DONE;
   }
 

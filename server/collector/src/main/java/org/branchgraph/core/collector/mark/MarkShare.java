@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.PrimitiveIterator;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
@@ -26,6 +27,7 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Pacer;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.route.Router;
@@ -57,6 +59,12 @@ final class MarkShare {
   private final Router router;
   private final Lane lane;
   private final MarkAge age;
+
+  /**
+   * How many of the cluster's nodes there are for each worker. One that is alone needs no haste.
+   */
+  private final int standsFor;
+
   private final int index;
   private final int firstRevision;
   private final boolean shared;
@@ -95,6 +103,7 @@ final class MarkShare {
     age = firstRevision == 0 ? MarkAge.fromNow(lane) : MarkAge.utmost(lane);
     int workers = plan.getWorkersCount();
     shared = workers > 1;
+    standsFor = shared ? catalog.rows(CatalogTable.NODES, "").size() / workers : 0;
     parts =
         lane.offload(
             () -> {
@@ -211,9 +220,13 @@ final class MarkShare {
           requireRunning();
           Parts mine = parts.await();
           return slow
-              ? rpc.pacer().run(lane, age.coresMin(), () -> work.apply(mine))
+              ? rpc.pacer().run(lane, coresMin(), () -> work.apply(mine))
               : work.apply(mine);
         });
+  }
+
+  private double coresMin() {
+    return Math.max(age.coresMin(), Pacer.coresMinFor(standsFor));
   }
 
   private void requireRunning() {
@@ -268,7 +281,7 @@ final class MarkShare {
   private List<IntList> index(Homes homes) {
     List<Integer> all = IntStream.range(0, Homes.PARTS).boxed().toList();
     return Parallel.map(
-        lane, all, THREADS, part -> rpc.pacer().run(lane, age.coresMin(), () -> homes.index(part)));
+        lane, all, THREADS, part -> rpc.pacer().run(lane, coresMin(), () -> homes.index(part)));
   }
 
   private void findShortcuts() {

@@ -18,6 +18,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Replicas;
+import org.branchgraph.core.shard.state.Stages;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ public final class ScanService {
   private final Replicas replicas;
   private final Store store;
   private final Allowance memory;
+  private final LinkTypes linkTypes = new LinkTypes();
   private final Map<Integer, ScanCache> caches = new HashMap<>();
   private @Nullable Promise<Lineage> lineage;
   private long lineageFor;
@@ -75,13 +77,13 @@ public final class ScanService {
     idle = rpc.lane().deadline(TIDY_MILLIS);
     Lineage branches = lineage(request.getPlan());
     if (request.getPlan().getDryRun() && replica.isDraining(0, 0)) {
-      throw Replica.draining();
+      throw Stages.draining();
     }
     ScanCache cache = cache(replica, request.getPlan().getId());
     EarlierScan earlier = cache.earlier();
     replica.requireHolds(ScanRanges.start(request));
     long end = Math.min(request.getTo(), replica.shard().getTo());
-    ShardScan scan = new ShardScan(store, branches, earlier, request, end);
+    ShardScan scan = new ShardScan(store, branches, linkTypes, earlier, request, end);
     Optional<ScanPage> page =
         ramp.run(
             () -> {

@@ -12,7 +12,7 @@ import org.branchgraph.core.shard.StoredValues;
 /**
  * Reads one {@link LayerSegment} from the store. It looks at a record's newest version only, unless
  * that is a tombstone. Incoming links have their twins at the sources, so it notes only the oldest,
- * for {@link SkipLinks}.
+ * for {@link SkipLinks}. {@link LinkTypes} chooses among those of one age.
  */
 final class SegmentReader {
   static final int STEPS_MAX = 30_000;
@@ -23,8 +23,11 @@ final class SegmentReader {
   /** Of a hub's incoming links, the others are passed over. */
   private static final int SOURCES_MAX = 512;
 
+  private static final int NO_TYPE = -1;
+
   private final VersionCursor walk;
   private final Lineage lineage;
+  private final LinkTypes types;
   private final int layer;
   private final int stepsBefore;
   private final LayerSegment.Builder segment = new LayerSegment.Builder();
@@ -40,7 +43,8 @@ final class SegmentReader {
   private long sweptAt;
   private long oldestSource;
 
-  SegmentReader(VersionCursor walk, Lineage lineage, int layer) {
+  SegmentReader(VersionCursor walk, Lineage lineage, LinkTypes types, int layer) {
+    this.types = types;
     this.walk = walk;
     this.lineage = lineage;
     this.layer = layer;
@@ -144,18 +148,37 @@ final class SegmentReader {
     boolean wanted = layerIsLive && (traits & (Traits.CREATED | Traits.KEPT)) == Traits.CREATED;
     byte[] first = walk.key();
     long oldest = Long.MAX_VALUE;
-    for (int count = 0; wanted && count < SOURCES_MAX; count++) {
-      if (walk.stamp() < oldest && StoredValues.isLive(walk.value())) {
-        long source = farEnd();
-        oldestSource = source == entity ? oldestSource : source;
-        oldest = source == entity ? oldest : walk.stamp();
+    int oldestType = 0;
+    int ofType = 0;
+    for (int count = 0, type = linkType(); wanted && count < SOURCES_MAX; count++) {
+      boolean better =
+          walk.stamp() < oldest
+              || (walk.stamp() == oldest && types.isMoreTreeLike(type, oldestType));
+      if (better && StoredValues.isLive(walk.value()) && farEnd() != entity) {
+        oldestSource = farEnd();
+        oldest = walk.stamp();
+        oldestType = type;
       }
       walk.skipRecord();
-      if (!walk.isInEntityOf(first) || walk.part() != Part.IN) {
+      boolean last = !walk.isInEntityOf(first) || walk.part() != Part.IN;
+      int nextType = last ? NO_TYPE : linkType();
+      if (ofType == 0 && nextType != type) {
+        types.noteSoleLink(type);
+      }
+      if (last) {
         return;
       }
+      ofType = nextType == type ? ofType + 1 : 0;
+      type = nextType;
     }
     walk.skipPart();
+  }
+
+  /** Of the link under the cursor. An entity's links of one type are adjacent. */
+  private int linkType() {
+    byte[] key = walk.key();
+    int type = VersionCursor.partOffset(key) + 3;
+    return LinkTypes.numberOf(key, type, VersionCursor.textLength(key, type));
   }
 
   /** Of the link under the cursor. */

@@ -19,6 +19,7 @@ final class ShardScan implements AutoCloseable {
 
   private final Store store;
   private final Lineage lineage;
+  private final LinkTypes types;
   private final EarlierScan earlier;
   private final ScanRequest request;
   private final long end;
@@ -29,7 +30,14 @@ final class ShardScan implements AutoCloseable {
   private int words;
 
   /** It ends at that position. */
-  ShardScan(Store store, Lineage lineage, EarlierScan earlier, ScanRequest request, long end) {
+  ShardScan(
+      Store store,
+      Lineage lineage,
+      LinkTypes types,
+      EarlierScan earlier,
+      ScanRequest request,
+      long end) {
+    this.types = types;
     this.store = store;
     this.lineage = lineage;
     this.earlier = earlier;
@@ -114,7 +122,7 @@ final class ShardScan implements AutoCloseable {
   }
 
   private SegmentReader reader(int layer, byte[] from) {
-    return new SegmentReader(walk(from), lineage, layer);
+    return new SegmentReader(walk(from), lineage, types, layer);
   }
 
   private VersionCursor walk(byte[] from) {

@@ -22,6 +22,12 @@ final class SliceLoader {
   private static final int AT_ONCE_MAX = 48;
   private static final long BUSY_MILLIS = 250;
 
+  /** One node takes the sample, where dozens of workers scan together. */
+  private static final int SAMPLES_AT_ONCE_MAX = 256;
+
+  /** A failed scan costs all that the mark has loaded, so it outlasts a passing loss of a shard. */
+  private static final long SHARD_WAIT_MILLIS = 60_000;
+
   private final Router router;
   private final Lane lane;
   private final ScanRequest slice;
@@ -40,8 +46,8 @@ final class SliceLoader {
   }
 
   void load(CatalogView catalog) {
-    int atOnce =
-        Math.clamp(catalog.rows(CatalogTable.NODES, "").size() / 4, AT_ONCE_MIN, AT_ONCE_MAX);
+    int most = slice.getSample() ? SAMPLES_AT_ONCE_MAX : AT_ONCE_MAX;
+    int atOnce = Math.clamp(catalog.rows(CatalogTable.NODES, "").size() / 4, AT_ONCE_MIN, most);
     List<ScanRequest> left = catalog.shards().stream().map(this::request).toList();
     while (!left.isEmpty()) {
       left = load(left, atOnce);
@@ -84,7 +90,9 @@ final class SliceLoader {
   }
 
   private ScanPage scan(ScanRequest request) {
-    Deadline deadline = lane.deadline(TIMEOUT_MILLIS);
+    // A sample has nothing to lose, and someone waits for a dry run.
+    boolean patient = !slice.getSample() && !slice.getPlan().getDryRun();
+    Deadline deadline = lane.deadline(patient ? SHARD_WAIT_MILLIS : TIMEOUT_MILLIS);
     return router.routed(
         deadline,
         map ->

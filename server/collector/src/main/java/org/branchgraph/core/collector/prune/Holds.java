@@ -14,13 +14,13 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Picked;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
-import org.branchgraph.core.catalog.Published;
+import org.branchgraph.core.catalog.ReadableStamps;
 import org.branchgraph.core.catalog.RecordedSweeps;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.Shard;
@@ -64,7 +64,7 @@ final class Holds {
     List<Relative> merging = new ArrayList<>();
 
     for (Branch branch : catalog.branches().toList()) {
-      if (!Burials.isErased(catalog, branch)) {
+      if (!DeletedBranchEraser.isErased(catalog, branch)) {
         if (branch.getParent() != 0) {
           add(branch.getParent(), branch.getForkedAt());
 
@@ -195,11 +195,8 @@ final class Holds {
   }
 
   private void add(Map<Integer, LongSortedSet> holds, int layer, long stamp) {
-    Branch branch = catalog.branch(layer);
-    while (branch != null) {
-      holds.computeIfAbsent(branch.getId(), unused -> new LongRBTreeSet()).add(stamp);
-      // Before it was forked, a branch is its parent.
-      branch = stamp < branch.getForkedAt() ? catalog.branch(branch.getParent()) : null;
+    for (int held : ReadableStamps.layersHeld(catalog, layer, stamp)) {
+      holds.computeIfAbsent(held, unused -> new LongRBTreeSet()).add(stamp);
     }
   }
 
@@ -208,33 +205,22 @@ final class Holds {
   }
 
   /** What to keep of the layer, when the shard refuses reads below that horizon. */
-  Needs needs(int layer, long horizon) {
+  RetainedStamps retainedStamps(int layer, long horizon) {
     Branch branch = catalog.branch(layer);
     LongSortedSet held = stamps.getOrDefault(layer, LongSortedSets.EMPTY_SET);
     LongSortedSet sent = abroad.getOrDefault(layer, LongSortedSets.EMPTY_SET);
     if (branch == null) {
-      return new Needs(0, held, sent, Long.MAX_VALUE, merged, 0, 0, 0);
+      return new RetainedStamps(0, held, sent, Long.MAX_VALUE, merged, 0, 0, 0);
     }
-    return new Needs(
-        branch.getMirror()
-            ? lastPublished(branch, horizon)
-            : Math.min(horizon, ownHorizons.getOrDefault(layer, horizon)),
+    return new RetainedStamps(
+        ReadableStamps.keptFrom(catalog, branch, horizon),
         held,
         sent,
         sharedUntil(branch),
         relatives(branch),
-        Figure.REMAINS_SINCE.in(catalog),
+        CatalogScalar.REMAINS_SINCE.in(catalog),
         RecordedSweeps.after(catalog, layer),
         0);
-  }
-
-  /** A mirror's stamps are another cluster's; what counts is when they settled here. */
-  private static long lastPublished(Branch mirror, long settledBy) {
-    return mirror.getPublishedList().stream()
-        .filter(published -> published.getSettledAt() <= settledBy)
-        .mapToLong(Published::getStamp)
-        .max()
-        .orElse(0);
   }
 
   /**
@@ -299,8 +285,9 @@ final class Holds {
   }
 
   private long digest(int layer, long horizon) {
-    Needs needs = needs(layer, horizon);
-    return digest(needs.held(), needs.from(), layer) + digest(needs.abroad(), needs.from(), ~layer);
+    RetainedStamps retainedStamps = retainedStamps(layer, horizon);
+    return digest(retainedStamps.held(), retainedStamps.from(), layer)
+        + digest(retainedStamps.abroad(), retainedStamps.from(), ~layer);
   }
 
   private static long digest(LongSortedSet holds, long until, long salt) {

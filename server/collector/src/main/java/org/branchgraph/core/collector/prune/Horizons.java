@@ -9,9 +9,9 @@ import java.util.Map;
 import java.util.Set;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Retention;
@@ -78,7 +78,7 @@ public final class Horizons {
     catalog.change(
         lane.deadline(UPDATE_MILLIS),
         update -> {
-          if (Figure.RETENTION.in(update) != catalogView.retention()) {
+          if (CatalogScalar.RETENTION.in(update) != catalogView.retention()) {
             return;
           }
           update.raiseHorizon(horizon);

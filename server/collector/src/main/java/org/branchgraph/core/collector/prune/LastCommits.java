@@ -33,12 +33,12 @@ final class LastCommits {
   }
 
   /** What must stand in for tombstones that go. Each comes with its remains, if it has any. */
-  List<Version> traces(int layer, Needs needs, List<Version> going) {
+  List<Version> traces(int layer, RetainedStamps retainedStamps, List<Version> going) {
     List<Version> traces = new ArrayList<>();
     for (Version tombstone :
         going.stream().sorted(Comparator.comparingLong(Remains::writtenAt).reversed()).toList()) {
       long stamp = Remains.writtenAt(tombstone);
-      Interval interval = new Interval(layer, needs.nextReadable(stamp));
+      Interval interval = new Interval(layer, retainedStamps.nextReadable(stamp));
       long last = kept.getOrDefault(interval, 0L);
       if (stamp == last
           && Objects.equals(tombstone, chosen.get(interval))

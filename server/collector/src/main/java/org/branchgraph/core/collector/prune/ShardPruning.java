@@ -163,37 +163,37 @@ final class ShardPruning {
   private void prune(long[] starts, long width) {
     for (Stop stop = new Stop(0, new byte[0]); stop.start() < starts.length; ) {
       Stop from = stop;
-      Gleaning gleaning = new Gleaning(this::needs, lastCommits);
-      stop = rpc.pacer().run(rpc.lane(), () -> glean(gleaning, starts, width, from));
-      held.addAll(gleaning.held(), holds);
-      remove(gleaning.finds());
+      PruneScan pruneScan = new PruneScan(this::retainedStamps, lastCommits);
+      stop = rpc.pacer().run(rpc.lane(), () -> glean(pruneScan, starts, width, from));
+      held.addAll(pruneScan.held(), holds);
+      remove(pruneScan.finds());
     }
   }
 
-  private Needs needs(int layer) {
-    Needs needs = holds.needs(layer, horizon);
+  private RetainedStamps retainedStamps(int layer) {
+    RetainedStamps retainedStamps = holds.retainedStamps(layer, horizon);
     Branch branch = holds.catalog().branch(layer);
     // A mirror's stamps are another cluster's.
     return branch != null && branch.getParent() != 0 && !branch.getMirror()
-        ? needs.judgedUpTo(judged)
-        : needs;
+        ? retainedStamps.judgedUpTo(judged)
+        : retainedStamps;
   }
 
   /** Where a page ended: at which start, and at which key if it was under way there. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Stop(int start, byte[] key) {}
 
-  private Stop glean(Gleaning gleaning, long[] starts, long width, Stop from) {
+  private Stop glean(PruneScan pruneScan, long[] starts, long width, Stop from) {
     boolean resumed = from.key().length > 0;
     byte[] first = resumed ? from.key() : Longs.toByteArray(starts[from.start()]);
     try (VersionCursor walk =
         new VersionCursor(store.scanOnce(VersionCursor.range(first, shard.getTo())))) {
       if (resumed) {
-        gleaning.resume(walk);
+        pruneScan.resume(walk);
       }
       for (int i = from.start(); i < starts.length && walk.valid(); i++) {
         walk.skipTo(starts[i]);
-        if (!gleaning.glean(walk, starts[i] + width)) {
+        if (!pruneScan.glean(walk, starts[i] + width)) {
           return new Stop(i, walk.recordStart());
         }
       }
@@ -202,7 +202,7 @@ final class ShardPruning {
   }
 
   /** Small layers share an entry. One layer's rewrites never do, so they are applied in order. */
-  private void remove(SortedMap<Integer, Gleaning.Finds> finds) {
+  private void remove(SortedMap<Integer, PruneScan.Finds> finds) {
     List<Rewrite> rewrites = new ArrayList<>();
     Parallel.map(
             rpc.lane(),
@@ -238,27 +238,27 @@ final class ShardPruning {
   }
 
   /** All but the last are full. */
-  private List<Rewrite> rewrites(int layer, Gleaning.Finds finds) {
+  private List<Rewrite> rewrites(int layer, PruneScan.Finds finds) {
     List<Version> removals = new ArrayList<>(finds.replaced);
     Set<ByteString> inherited = inherited(layer, finds.tombstones);
-    Needs needs = needs(layer);
+    RetainedStamps retainedStamps = retainedStamps(layer);
     List<Version> going = new ArrayList<>();
     for (Version tombstone : finds.tombstones) {
       long commit = Remains.writtenAt(tombstone);
       if (!inherited.contains(tombstone.getKey())) {
         going.add(tombstone);
       } else if (Keys.part(tombstone.getKey()).isMerged()) {
-        lastCommits.keep(layer, needs.nextReadable(commit), commit);
+        lastCommits.keep(layer, retainedStamps.nextReadable(commit), commit);
       }
     }
-    List<Version> traces = lastCommits.traces(layer, needs, going);
+    List<Version> traces = lastCommits.traces(layer, retainedStamps, going);
     traces.forEach(trace -> held.addTrace(Keys.position(layer, trace.getKey())));
     for (Version tombstone : going) {
       if (!traces.remove(tombstone)) {
         removals.add(tombstone.toBuilder().clearRemains().build());
       }
     }
-    Iterable<Version> puts = Iterables.concat(traces, sweepRecords(going, needs));
+    Iterable<Version> puts = Iterables.concat(traces, sweepRecords(going, retainedStamps));
     List<Rewrite> rewrites = new ArrayList<>();
     for (List<Version> some : Lists.partition(removals, REMOVALS_PER_ENTRY)) {
       rewrites.add(
@@ -274,10 +274,10 @@ final class ShardPruning {
   }
 
   /** The collector writes these too, but a rebase, revert or reset that leaves remains does not. */
-  private static List<Version> sweepRecords(List<Version> going, Needs needs) {
+  private static List<Version> sweepRecords(List<Version> going, RetainedStamps retainedStamps) {
     return going.stream()
         .filter(each -> Keys.part(each.getKey()) == Part.HEADER && Remains.areIn(each))
-        .filter(header -> header.getStamp() > needs.recordedAfter())
+        .filter(header -> header.getStamp() > retainedStamps.recordedAfter())
         .map(
             header ->
                 Version.newBuilder()

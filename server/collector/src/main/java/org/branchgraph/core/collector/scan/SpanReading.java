@@ -2,6 +2,7 @@ package org.branchgraph.core.collector.scan;
 
 import static java.util.Comparator.comparingLong;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -17,6 +18,7 @@ import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Pacer;
+import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.Freshness;
 import org.branchgraph.core.shard.GetRequest;
 import org.branchgraph.core.shard.route.Router;
@@ -48,7 +50,19 @@ public final class SpanReading {
   private final ViewReader reader;
   private final Pacer pacer;
 
+  private final int lotsAtOnce;
+
   public SpanReading(ViewReader reader) {
+    this(reader, 1);
+  }
+
+  /**
+   * For spans that lie on many nodes, where each lot waits for the slowest of hundreds.
+   *
+   * @param lotsAtOnce it is paced like so many nodes
+   */
+  public SpanReading(ViewReader reader, int lotsAtOnce) {
+    this.lotsAtOnce = lotsAtOnce;
     pacer = reader.pacer();
     this.reader = reader;
   }
@@ -122,7 +136,7 @@ public final class SpanReading {
     long records = 0;
     for (int next = 0; ; ) {
       int lot = pacer.hasClients() ? SPANS_BESIDE_CLIENTS : SPANS_AT_ONCE;
-      for (; next < all.size() && open.size() < lot; next++) {
+      for (; next < all.size() && open.size() < lotsAtOnce * lot; next++) {
         if (next < SPANS_AT_ONCE || goOn.test(all.get(next).index())) {
           open.add(all.get(next));
         }
@@ -135,11 +149,9 @@ public final class SpanReading {
       List<Page> pages =
           pacer.spend(
               reader.lane(),
+              Pacer.coresMinFor(lotsAtOnce),
               NANOS_PER_SPAN * asked.size() + NANOS_PER_RECORD * records,
-              () ->
-                  source.apply(
-                      asked.stream().map(Rest::span).toList(),
-                      reader.lane().deadline(CALL_MILLIS)));
+              () -> fetch(asked.stream().map(Rest::span).toList(), lot, source));
       records = 0;
       try (Account memory = reader.layers().heap().open()) {
         // Collection must not starve, so clients' work makes room for these.
@@ -156,5 +168,18 @@ public final class SpanReading {
         }
       }
     }
+  }
+
+  private List<Page> fetch(
+      List<Span> spans, int lot, BiFunction<List<Span>, Deadline, List<Page>> source) {
+    Deadline deadline = reader.lane().deadline(CALL_MILLIS);
+    if (lotsAtOnce == 1) {
+      return source.apply(spans, deadline);
+    }
+    List<List<Span>> lots = Lists.partition(spans, lot);
+    return Parallel.map(reader.lane(), lots, lots.size(), some -> source.apply(some, deadline))
+        .stream()
+        .flatMap(List::stream)
+        .toList();
   }
 }

@@ -20,13 +20,29 @@ public final class StepTimes {
     PREPARE,
     SCAN,
     TRACE,
+    /** The first part of the trace. */
+    SHORTCUTS,
     LIST,
     SURVEY,
     CONDEMN,
     FENCE,
     DELETE,
     LIFT,
+    /** Those of the coordinator, between the steps of a sweep and within them. */
+    BARRIER,
     HORIZON
+  }
+
+  /** What explains the times. */
+  public enum Count {
+    /** Of sightings, between workers. Hundreds for each pair mean that the shortcuts failed. */
+    BATCHES,
+    MARK_REVISIONS,
+    SWEEP_ROUNDS,
+    BARRIERS,
+    BARRIER_TRIES,
+    DELETIONS,
+    DELETION_TRIES
   }
 
   private static final class Timer {
@@ -37,6 +53,8 @@ public final class StepTimes {
 
   private final Lane lane;
   private final Map<Step, Timer> timers = new EnumMap<>(Step.class);
+
+  private final Map<Count, Long> counts = new EnumMap<>(Count.class);
 
   public StepTimes(Lane lane) {
     this.lane = lane;
@@ -63,6 +81,22 @@ public final class StepTimes {
           work.run();
           return Done.DONE;
         });
+  }
+
+  public void add(Count count, long more) {
+    counts.merge(count, more, Long::sum);
+  }
+
+  /** The times and the counts, for the log. */
+  public String describe() {
+    List<String> parts = new ArrayList<>();
+    for (PassStep step : report()) {
+      parts.add(String.format(Locale.ROOT, "%s %.1f s", step.getName(), step.getSeconds()));
+    }
+    counts.forEach(
+        (count, sum) ->
+            parts.add(count.name().toLowerCase(Locale.ROOT).replace('_', ' ') + " " + sum));
+    return String.join(", ", parts);
   }
 
   /** The steps that have begun, with their times so far. */

@@ -23,7 +23,9 @@ import org.branchgraph.core.runtime.Promise;
 
 /** The nodes that share one branch's sweep, by their {@link SweepService}: some of its holders. */
 final class Crew {
-  private static final int NODES_MAX = 64;
+  /** Enough for the deletions of half a million entities to go side by side. */
+  static final int NODES_MAX = 128;
+
   private static final long WORK_MILLIS_MAX = 180_000;
   private static final long SILENCE_MILLIS = 10_000;
 

@@ -39,6 +39,7 @@ final class Deletion {
   private final long old;
   private final long fenced;
   private final long recordsMax;
+  private final EntityIds.Builder report = EntityIds.newBuilder();
   private View view;
 
   private Deletion(BranchAccess branch, DeletionRequest request) {
@@ -55,9 +56,8 @@ final class Deletion {
     try (Account memory = branch.heap().open()) {
       memory.claim(request.getRecords() * Sweep.Terms.BYTES_PER_RECORD, branch.lane());
       Component all = new Component(request.getIdsList().stream().map(Candidate::new).toList());
-      return EntityIds.newBuilder()
-          .addAllIds(new Deletion(branch, request).delete(List.of(all), 0))
-          .build();
+      Deletion deletion = new Deletion(branch, request);
+      return deletion.report.addAllIds(deletion.delete(List.of(all), 0)).build();
     }
   }
 
@@ -83,7 +83,8 @@ final class Deletion {
         branch.commit(
             snapshot,
             evidence(doomed),
-            lane.offload(() -> removal(past, sweep, doomed, records)).await());
+            lane.offload(() -> removal(past, sweep, doomed, records)).await(),
+            this::noteCommit);
       }
       return doomed.stream().map(candidate -> candidate.id).toList();
     } catch (Failure failure) {
@@ -93,6 +94,10 @@ final class Deletion {
     }
     view = branch.latest();
     return retry(Component.among(doomed), conflicts);
+  }
+
+  private void noteCommit(int tries) {
+    report.setCommits(report.getCommits() + 1).setCommitTries(report.getCommitTries() + tries);
   }
 
   /** In halves, so that steady rescues of some components do not starve the others. */

@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.branchgraph.core.collector.mark.Fingerprints;
+import org.branchgraph.core.collector.scan.StepTimes.Count;
 import org.branchgraph.core.collector.scan.StepTimes.Step;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Spans;
@@ -115,7 +116,7 @@ final class Round {
   private void delete(List<Garbage> garbage, long fenced, Consumer<List<String>> removals) {
     DeletionRequest common =
         DeletionRequest.newBuilder()
-            .setBranch(branch.at(branch.latest().stamp()))
+            .setBranch(branch.at(branch.latest(terms.times).stamp()))
             .setOld(old)
             .setFenced(fenced)
             .build();
@@ -125,7 +126,11 @@ final class Round {
         offLane(() -> batches(common, garbage, records)),
         Math.clamp(COMMIT_RECORDS_MAX / records, 1, DELETIONS_PER_NODE),
         request -> Deletion.run(branch, request),
-        (request, removed) -> removals.accept(removed.getIdsList()));
+        (request, removed) -> {
+          terms.times.add(Count.DELETIONS, removed.getCommits());
+          terms.times.add(Count.DELETION_TRIES, removed.getCommitTries());
+          removals.accept(removed.getIdsList());
+        });
   }
 
   /** It goes by the widest shard, which gets the most. */

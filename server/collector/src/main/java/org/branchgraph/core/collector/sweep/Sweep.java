@@ -27,6 +27,7 @@ import org.branchgraph.core.collector.fence.Fences;
 import org.branchgraph.core.collector.mark.Fingerprints;
 import org.branchgraph.core.collector.mark.MarkPlan;
 import org.branchgraph.core.collector.scan.StepTimes;
+import org.branchgraph.core.collector.scan.StepTimes.Count;
 import org.branchgraph.core.collector.scan.StepTimes.Step;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Clock;
@@ -190,7 +191,8 @@ public final class Sweep {
               ? Crew.of(branch, terms.fences)
               : Crew.alone(branch);
       List<List<String>> lots = takeSeeds(seeds, crew);
-      SweptBranch snapshot = branch.at(branch.latest().stamp());
+      terms.times.add(Count.SWEEP_ROUNDS, 1);
+      SweptBranch snapshot = branch.at(branch.latest(terms.times).stamp());
       List<SurveyReport> reports = terms.times.get(Step.SURVEY, () -> survey(crew, snapshot, lots));
       List<Garbage> garbage = branch.lane().offload(() -> distinct(reports)).await();
       if (!garbage.isEmpty()) {

@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 class LastCommitsTest {
   @Test
   void roundThatComesToAnEntityTwiceKeepsItsTrace() {
-    Needs needs =
-        new Needs(
+    RetainedStamps retainedStamps =
+        new RetainedStamps(
             100,
             LongSortedSets.EMPTY_SET,
             LongSortedSets.EMPTY_SET,
@@ -25,8 +25,8 @@ class LastCommitsTest {
     Version tombstone = Version.newBuilder().setKey(Keys.header("gauge")).setStamp(7).build();
     LastCommits round = new LastCommits();
 
-    List<Version> traces = round.traces(1, needs, List.of(tombstone));
+    List<Version> traces = round.traces(1, retainedStamps, List.of(tombstone));
 
-    assertThat(round.traces(1, needs, traces)).hasSize(1).isEqualTo(traces);
+    assertThat(round.traces(1, retainedStamps, traces)).hasSize(1).isEqualTo(traces);
   }
 }

@@ -22,6 +22,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.CommitAttempt;
@@ -39,8 +40,8 @@ import org.branchgraph.core.transaction.commit.AttemptOutcome.RouteOutdated;
 import org.branchgraph.core.transaction.commit.AttemptOutcome.Unfinished;
 import org.branchgraph.core.transaction.commit.AttemptOutcome.Unordered;
 import org.branchgraph.core.transaction.commit.Participants.Share;
+import org.branchgraph.core.transaction.plan.RequestBudget;
 import org.branchgraph.core.transaction.plan.Weights;
-import org.branchgraph.core.transaction.plan.Work;
 import org.branchgraph.core.view.BranchReader;
 import org.branchgraph.core.view.Views;
 import org.jspecify.annotations.Nullable;
@@ -54,10 +55,10 @@ public final class Committer {
   /** In place of a stamp: its source could make no request yet. */
   public static final long UNFINISHED = -1;
 
-  /** A commit on more is waited for longer: it is as slow as the slowest, and dear to settle. */
+  /** A commit on more shards gets more time: it waits for the slowest, and is costly to settle. */
   private static final int FEW_SHARDS = 32;
 
-  /** The other shards hold their locks meanwhile, so it does not wait out an outage. */
+  /** The wait for a shard's next leader. It is short, since the other shards hold their locks. */
   private static final long NEXT_LEADER_MILLIS = 500;
 
   private static final int NEXT_LEADERS_MAX = 3;
@@ -77,13 +78,14 @@ public final class Committer {
   private final Clock clock;
   private final Views views;
   private final Outcomes outcomes;
-  private final PrepareWithdrawals coordinator;
+  private final PrepareWithdrawals withdrawals;
   private final ReplicaRoom room;
   private final ShardWindows shardWindows;
   private final AddWindows addWindows;
   private final Deadline deadline;
   private CommitRequest.@Nullable Builder request;
   private int attempts;
+  private int tries;
   private int unanswered;
   private boolean hasTried;
 
@@ -96,7 +98,7 @@ public final class Committer {
       Clock clock,
       Views views,
       Outcomes outcomes,
-      PrepareWithdrawals coordinator,
+      PrepareWithdrawals withdrawals,
       ReplicaRoom room,
       ShardWindows shardWindows,
       AddWindows addWindows) {
@@ -110,7 +112,7 @@ public final class Committer {
     clock = shared.clock();
     views = shared.views();
     outcomes = shared.outcomes();
-    coordinator = shared.coordinator();
+    withdrawals = shared.withdrawals();
     room = shared.room();
     shardWindows = shared.shardWindows();
     addWindows = shared.addWindows();
@@ -151,7 +153,13 @@ public final class Committer {
     }
   }
 
+  /** How many attempts it has begun. */
+  public int tries() {
+    return tries;
+  }
+
   private AttemptOutcome attempt(CommitSource source, Caller author) {
+    tries++;
     try {
       request = request != null ? request : source.nextRequest();
     } catch (Failure failure) {
@@ -195,9 +203,10 @@ public final class Committer {
   }
 
   /**
-   * To wait for the other commit's decision would have prepares wait for each other, and most of
-   * them abort. But the barrier needs every shard, and one may be stuck. So the commit also keeps
-   * trying without it, and passes once the decision has come.
+   * For a commit that overwrites an undecided prepare, which may have been acknowledged. A barrier
+   * gives a stamp above all such. Waiting for the decision instead would have prepares wait for
+   * each other, and most of them abort. But the barrier needs every shard, and one may be stuck. So
+   * the commit also keeps trying without it, and passes once the decision has come.
    */
   private void placeAfterAllAcknowledged(CommitRequest.Builder whole, int tries, long tryMillis) {
     CatalogView map = router.map();
@@ -226,10 +235,10 @@ public final class Committer {
     for (int i = 0; i < whole.getReadsCount(); i++) {
       entries += whole.getReads(i).getSpansCount();
     }
-    return new Work(deadline)
+    return new RequestBudget(deadline)
         .compute(
             Weights.ENTRY * entries,
-            () -> requireSmallEnough(Participants.split(map, whole, coordinator)));
+            () -> requireSmallEnough(Participants.split(map, whole, withdrawals)));
   }
 
   private long dispatch(CatalogView map, CommitRequest whole, String user) {
@@ -286,6 +295,15 @@ public final class Committer {
   private String[] leadersOf(List<Share> parts) {
     if (parts.size() == 1) {
       return new String[] {router.recentLeaderOf(parts.getFirst().shard(), deadline)};
+    }
+    if (parts.size() > FEW_SHARDS) {
+      // In turn, the wait for one would outlast the others' answers, and each would be asked anew.
+      return Parallel.map(
+              router.lane(),
+              parts,
+              parts.size(),
+              part -> router.liveLeaderOf(part.shard(), deadline))
+          .toArray(String[]::new);
     }
     parts.forEach(part -> router.lastLeaderOf(part.shard()));
     String[] leaders = new String[parts.size()];
@@ -356,7 +374,7 @@ public final class Committer {
 
   private long coordinate(List<Share> parts, List<Promise<Stamped>> replies) {
     CommitAttempt attempt = CommitAttempt.of(parts.getFirst().request());
-    return coordinator.during(attempt, () -> conclude(attempt, parts, replies));
+    return withdrawals.during(attempt, () -> conclude(attempt, parts, replies));
   }
 
   private static List<Share> requireSmallEnough(List<Share> parts) {
@@ -417,7 +435,7 @@ public final class Committer {
       stamp =
           shards.size() == 1
               ? outcomes.settle(attempt, shards, attempt.id().getSent(), deadline)
-              : coordinator.settle(attempt, shards, silent, prepared, tries, deadline);
+              : withdrawals.settle(attempt, shards, silent, prepared, tries, deadline);
     } catch (Failure failure) {
       throw OUTCOME_UNKNOWN.because(
           "the commit was sent, but its fate is not known yet (%s); resolve it to find out"

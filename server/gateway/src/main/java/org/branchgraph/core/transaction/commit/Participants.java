@@ -14,8 +14,8 @@ import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.shard.CommitRequest;
-import org.branchgraph.core.shard.Keepers;
 import org.branchgraph.core.shard.Reads;
+import org.branchgraph.core.shard.RecoveryParticipants;
 import org.branchgraph.core.shard.Writes;
 
 /** Divides what a transaction read and wrote among the shards that hold it. */
@@ -62,7 +62,7 @@ public final class Participants {
 
   private static void listParticipants(SortedMap<Integer, CommitRequest.Builder> parts) {
     List<Integer> all = List.copyOf(parts.keySet());
-    List<Integer> keepers = Keepers.among(all);
+    List<Integer> keepers = RecoveryParticipants.among(all);
     parts.forEach(
         (shard, part) -> {
           boolean keeps = keepers.contains(shard);

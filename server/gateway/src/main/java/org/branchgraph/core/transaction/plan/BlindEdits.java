@@ -50,7 +50,9 @@ final class BlindEdits {
   void create(Entity entity) {
     String id = entity.getId();
     subjects.require(id, false);
-    subjects.of(id).exists = true;
+    Subject subject = subjects.of(id);
+    subject.exists = true;
+    subject.createdWithProps = entity.getPropsCount() > 0;
     writeProps(id, Records.header(id, entity.getType(), entity.getPropsList()));
     if (!entity.getContent().isEmpty()) {
       writes.accept(Records.content(id, entity.getContent()));

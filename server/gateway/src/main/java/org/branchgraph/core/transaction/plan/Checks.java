@@ -54,15 +54,16 @@ public final class Checks {
       BranchReader layers,
       RecordSource inherited,
       boolean nearLimit,
-      Work work) {
-    List<Subject> checked = new ArrayList<>(plan.subjects().size());
+      RequestBudget requestBudget) {
+    List<Subject> lookedUp = new ArrayList<>(plan.subjects().size());
     List<Inherited> inheritances = new ArrayList<>(plan.subjects().size());
     List<Span> spans = new ArrayList<>(0);
     List<String> large = new ArrayList<>(0);
     for (Subject subject : plan.subjects()) {
-      if (subject.expected != null) {
-        work.take(2L * (Weights.ENTRY + subject.id.length()));
-        checked.add(subject);
+      if (subject.expected != null
+          || (subject.mayReplaceInherited() && !layers.below().isEmpty())) {
+        requestBudget.take(2L * (Weights.ENTRY + subject.id.length()));
+        lookedUp.add(subject);
         Inherited below = new Inherited(subject, layers);
         inheritances.add(below);
         if (below.mustBeRead) {
@@ -72,14 +73,20 @@ public final class Checks {
       if (subject.hasLargeProps() && !subject.isSetBlindly()) {
         large.add(subject.id);
       }
-      work.step(0);
+      requestBudget.step(0);
     }
     SpanReader reader = new SpanReader(spans, inherited::read);
-    for (int i = 0; i < checked.size(); i++) {
-      Subject subject = checked.get(i);
+    for (int i = 0; i < lookedUp.size(); i++) {
+      Subject subject = lookedUp.get(i);
       Inherited below = inheritances.get(i);
       if (below.mustBeRead) {
         reader.next(below);
+      }
+      if (below.exists && subject.mayReplaceInherited()) {
+        plan.markReplacement(subject.id);
+      }
+      if (subject.expected == null) {
+        continue;
       }
       Check.Builder check = subject.check(below.span, below.exists, below.bytes);
       if (subject.isSetBlindly() && (nearLimit || !check.hasRoom())) {
@@ -87,10 +94,11 @@ public final class Checks {
         large.add(subject.id);
       }
       request.addChecks(check);
-      work.step(0);
+      requestBudget.step(0);
     }
     if (!large.isEmpty()) {
       Map<String, Slack> slacks = plan.measure(large);
+      List<Subject> checked = lookedUp.stream().filter(each -> each.expected != null).toList();
       for (int i = 0; i < checked.size(); i++) {
         Slack slack = slacks.get(checked.get(i).id);
         if (slack != null) {

@@ -25,7 +25,8 @@ record Measurement(Map<String, Slack.Builder> slacks, List<Version> tidied) {
   private static final int TIDIED_MAX = 10_000;
 
   /** Throws if the writes take any of the entities past the limits. */
-  static Measurement of(List<String> ids, RecordSource source, WriteSet writes, Work work) {
+  static Measurement of(
+      List<String> ids, RecordSource source, WriteSet writes, RequestBudget requestBudget) {
     SpanReader reader =
         new SpanReader(
             Lists.transform(ids, id -> Spans.entity(id, Part.HEADER, Part.PROP)), source::read);
@@ -36,11 +37,11 @@ record Measurement(Map<String, Slack.Builder> slacks, List<Version> tidied) {
       PropsTally after = new PropsTally(TIDIED_MAX - tidied.size());
       reader.next(
           (span, page) -> {
-            work.cover(
+            requestBudget.cover(
                 Pages.weight(List.of(page))
                     + 2L * Weights.ENTRY * Math.min(Limits.PROPS_MAX, page.bytes()));
-            tally(page, before, work);
-            tally(writes.over(span, page), after, work);
+            tally(page, before, requestBudget);
+            tally(writes.over(span, page), after, requestBudget);
           });
       Limits.checkGrowth(id, before.size(), after.size());
       List<Version> tombstones = after.tidying();
@@ -55,10 +56,10 @@ record Measurement(Map<String, Slack.Builder> slacks, List<Version> tidied) {
     return new Measurement(slacks, tidied);
   }
 
-  private static void tally(Page page, PropsTally tally, Work work) {
+  private static void tally(Page page, PropsTally tally, RequestBudget requestBudget) {
     for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
       tally.add(record);
-      work.step(record.value().size());
+      requestBudget.step(record.value().size());
     }
   }
 }

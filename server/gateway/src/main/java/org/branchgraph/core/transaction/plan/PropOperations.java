@@ -36,16 +36,16 @@ public final class PropOperations {
   private final Set<String> addedTo = new HashSet<>();
 
   private final boolean adding;
-  private final Work work;
+  private final RequestBudget requestBudget;
 
   /**
    * @param adding whether to take on adds at all
    */
-  public PropOperations(List<WritePlan.Step> steps, boolean adding, Work work) {
+  public PropOperations(List<WritePlan.Step> steps, boolean adding, RequestBudget requestBudget) {
     this.adding = adding;
-    this.work = work;
+    this.requestBudget = requestBudget;
     for (WritePlan.Step step : steps) {
-      work.step(0);
+      requestBudget.step(0);
       switch (step) {
         case WritePlan.EditStep made -> noteReplaced(made.edit());
         case WritePlan.PackedRow row -> noteReplaced(row.edit());
@@ -79,8 +79,8 @@ public final class PropOperations {
   private void noteReplaced(String id, List<Prop> props) {
     for (Prop prop : props) {
       ByteString key = Keys.prop(id, prop.getName());
-      work.take(Weights.ENTRY + key.size());
-      work.step(0);
+      requestBudget.take(Weights.ENTRY + key.size());
+      requestBudget.step(0);
       replacedProps.add(key);
     }
   }
@@ -106,8 +106,8 @@ public final class PropOperations {
   }
 
   private PropOperation.Builder of(String id, String prop) {
-    work.take(3L * Weights.ENTRY + id.length() + prop.length());
-    work.step(0);
+    requestBudget.take(3L * Weights.ENTRY + id.length() + prop.length());
+    requestBudget.step(0);
     return operations
         .computeIfAbsent(id, unused -> new TreeMap<>())
         .computeIfAbsent(prop, unused -> PropOperation.newBuilder().setKey(Keys.prop(id, prop)));
@@ -123,7 +123,7 @@ public final class PropOperations {
     for (Map<String, PropOperation.Builder> byProp : operations.values()) {
       reader.next((span, page) -> Pages.versions(page).forEach(record -> inherit(record, byProp)));
       for (PropOperation.Builder operation : byProp.values()) {
-        work.step(0);
+        requestBudget.step(0);
         built.add(operation.build());
       }
     }
@@ -131,7 +131,7 @@ public final class PropOperations {
   }
 
   private void inherit(Version record, Map<String, PropOperation.Builder> byProp) {
-    work.step(record.getValue().size());
+    requestBudget.step(record.getValue().size());
     boolean header = Keys.part(record.getKey()) == Part.HEADER;
     Map<String, ByteString> values =
         header

@@ -52,6 +52,7 @@ final class PropsTally {
       reborn |= Rebirth.isMark(record.key());
       if (idle.size() < idleMax
           && !Rebirth.isRevival(record.key())
+          && !Rebirth.isReplacement(record.key())
           && !Rebirth.isDoubt(record.key())) {
         idle.add(ByteString.copyFrom(record.key().asReadOnlyByteBuffer()));
       }

@@ -58,7 +58,7 @@ public interface RecordSource {
   default void hold(long bytes) {}
 
   /** The same source, for a request that pays for the entities which it puts together. */
-  static RecordSource paidBy(Work work, RecordSource source) {
+  static RecordSource paidBy(RequestBudget requestBudget, RecordSource source) {
     return new RecordSource() {
       @Override
       public List<Page> read(List<Span> spans) {
@@ -67,7 +67,7 @@ public interface RecordSource {
 
       @Override
       public void hold(long bytes) {
-        work.hold(bytes);
+        requestBudget.hold(bytes);
       }
 
       @Override

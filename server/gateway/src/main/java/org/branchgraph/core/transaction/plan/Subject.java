@@ -17,6 +17,12 @@ final class Subject {
   /** Whether it exists after the edits so far, if they tell. */
   @Nullable Boolean exists;
 
+  /** Whether the last edit that created it gave it any props. */
+  boolean createdWithProps;
+
+  /** A read has shown that no layer has its id, so nothing inherited need be looked up. */
+  boolean isUnstored;
+
   private boolean getsProps;
   private long propBytes;
 
@@ -37,6 +43,11 @@ final class Subject {
   /** Whether the props that the plan has written or read are large enough to need measuring. */
   boolean hasLargeProps() {
     return propBytes > Limits.PROPS_SAFE_BYTES;
+  }
+
+  /** Whether the plan leaves it with a new header that has props, and may hide an inherited one. */
+  boolean mayReplaceInherited() {
+    return createdWithProps && !isUnstored && Boolean.TRUE.equals(exists);
   }
 
   /** What its {@link #check} must know of the inherited layers. */

@@ -94,7 +94,7 @@ public final class WritePlan {
   private static final int STEPS_AHEAD_MAX = 4096;
 
   private final RecordSource source;
-  private final Work work;
+  private final RequestBudget requestBudget;
 
   /** Pays for the writes. */
   private final LongConsumer memory;
@@ -123,10 +123,11 @@ public final class WritePlan {
 
   private record Draft(EntityDraft entity, long weight) {}
 
-  private WritePlan(RecordSource source, boolean binding, Work work, LongConsumer memory) {
+  private WritePlan(
+      RecordSource source, boolean binding, RequestBudget requestBudget, LongConsumer memory) {
     this.source = source;
     this.binding = binding;
-    this.work = work;
+    this.requestBudget = requestBudget;
     this.memory = memory;
     writes = new WriteSet(!binding);
     subjects = new NamedEntities(binding);
@@ -137,13 +138,14 @@ public final class WritePlan {
     return writes;
   }
 
-  public static WritePlan binding(RecordSource source, Work work) {
-    return new WritePlan(source, true, work, work::take);
+  public static WritePlan binding(RecordSource source, RequestBudget requestBudget) {
+    return new WritePlan(source, true, requestBudget, requestBudget::take);
   }
 
   /** It lives as long as its transaction, whose account is given. */
-  public static WritePlan preview(RecordSource source, Work work, Account account) {
-    return new WritePlan(source, false, work, account::keep);
+  public static WritePlan preview(
+      RecordSource source, RequestBudget requestBudget, Account account) {
+    return new WritePlan(source, false, requestBudget, account::keep);
   }
 
   /** Leaves the conditions, and the adds that they can take, to these. A preview has none. */
@@ -158,7 +160,7 @@ public final class WritePlan {
   public void dependOnLittle(List<Step> steps) {
     SetMultimap<String, ByteString> props = LinkedHashMultimap.create();
     for (Step step : steps) {
-      work.step(0);
+      requestBudget.step(0);
       if (step instanceof UserEdit(Edit edit) && entityReadBy(edit) instanceof String id) {
         edit.getAdd().getPropsList().forEach(prop -> props.put(id, Keys.prop(id, prop.getName())));
         if (edit.getAdd().getPropsCount() + edit.getPut().getPropsCount() == 0) {
@@ -166,7 +168,7 @@ public final class WritePlan {
         }
       }
     }
-    work.take(2L * Weights.ENTRY * props.size());
+    requestBudget.take(2L * Weights.ENTRY * props.size());
     propsDependedOn = props;
   }
 
@@ -174,7 +176,12 @@ public final class WritePlan {
     if (operations != null) {
       request.addAllOperations(operations.build(inherited));
     }
-    writes.addTo(request, mayPackContent, work);
+    writes.addTo(request, mayPackContent, requestBudget);
+  }
+
+  /** For an entity that it creates, and whose id the branch inherits. */
+  void markReplacement(String id) {
+    write(Records.of(Rebirth.replacement(id), ByteString.EMPTY));
   }
 
   Collection<Subject> subjects() {
@@ -185,7 +192,7 @@ public final class WritePlan {
     deleteBytes += (long) DELETE_BYTES_PER_STEP * steps.size();
     Map<String, Integer> lastUses = null;
     for (int i = 0; i < steps.size(); i++) {
-      work.step(0);
+      requestBudget.step(0);
       switch (steps.get(i)) {
         case UserEdit(Edit edit) -> {
           apply(edit, i == 0 ? steps : steps.subList(i, steps.size()));
@@ -193,7 +200,7 @@ public final class WritePlan {
           if (read != null) {
             lastUses = lastUses == null ? lastUses(steps) : lastUses;
             if (lastUses.remove(read, i)) {
-              work.giveBack(present(drafts.remove(read), "a draft").weight());
+              requestBudget.giveBack(present(drafts.remove(read), "a draft").weight());
             }
           }
         }
@@ -211,7 +218,7 @@ public final class WritePlan {
     for (int i = 0; i < steps.size(); i++) {
       String read = steps.get(i) instanceof UserEdit(Edit edit) ? entityReadBy(edit) : null;
       if (read != null) {
-        work.step(0);
+        requestBudget.step(0);
         last.put(read, i);
       }
     }
@@ -226,7 +233,7 @@ public final class WritePlan {
     if (operations != null && ids.stream().anyMatch(operations::addsTo)) {
       throw NEAR_LIMIT.because("the sums must be known to be measured");
     }
-    Measurement measured = Measurement.of(ids, source, writes, work);
+    Measurement measured = Measurement.of(ids, source, writes, requestBudget);
     measured.tidied().forEach(this::write);
     Map<String, Slack> slacks = new HashMap<>();
     measured
@@ -257,10 +264,10 @@ public final class WritePlan {
       EntityDraft entity = new EntityDraft(id);
       for (PageCursor record = PageCursor.of(records); record.valid(); record.next()) {
         entity.apply(record.version());
-        work.step(record.value().size());
+        requestBudget.step(record.value().size());
       }
       draft = new Draft(entity, records.bytes() + Weights.ENTRY * (2L + entity.propCount()));
-      work.take(draft.weight());
+      requestBudget.take(draft.weight());
       drafts.put(id, draft);
       Subject subject = subjects.of(id);
       subject.addPropBytes(records.bytes());
@@ -524,6 +531,7 @@ public final class WritePlan {
       rebirth.forEach(this::write);
     } else if (!entity.exists()) {
       blind.create(wanted);
+      subjects.of(id).isUnstored |= rebirths.isUnstored(id);
       return;
     }
     boolean writesAll = propsDependedOn != null;
@@ -535,7 +543,7 @@ public final class WritePlan {
     Records.byName(wanted.getPropsList())
         .forEach(
             (name, value) -> {
-              work.step(0);
+              requestBudget.step(0);
               if (writesAll || !entity.has(name, value)) {
                 changes.add(Records.of(Keys.prop(id, name), value));
               }
@@ -579,7 +587,7 @@ public final class WritePlan {
     Version replaced = writes.put(version);
     long weight = Weights.ofRecord(version) - (replaced == null ? 0 : Weights.ofRecord(replaced));
     memory.accept(Math.max(0, weight) + (binding ? 0 : 2 * Weights.ENTRY));
-    work.step(Math.clamp(weight, 0, Integer.MAX_VALUE / 2) + version.getContent().size());
+    requestBudget.step(Math.clamp(weight, 0, Integer.MAX_VALUE / 2) + version.getContent().size());
 
     Draft draft = drafts.isEmpty() ? null : drafts.get(Keys.entity(version.getKey()));
     if (draft != null) {

@@ -89,14 +89,14 @@ public final class WriteSet {
     return !cleared.isEmpty();
   }
 
-  void addTo(CommitRequest.Builder request, boolean mayPackContent, Work work) {
-    work.take(packedBytes);
-    work.compute(
+  void addTo(CommitRequest.Builder request, boolean mayPackContent, RequestBudget requestBudget) {
+    requestBudget.take(packedBytes);
+    requestBudget.compute(
         packedBytes + (long) Weights.ENTRY * writes.size(),
         () -> Writes.pack(writes.values(), request));
     if (mayPackContent && contentBytes > 0 && contentBytes <= PACKED_CONTENT_BYTES_MAX) {
-      work.take(contentBytes);
-      work.compute(contentBytes, () -> Writes.packContents(request));
+      requestBudget.take(contentBytes);
+      requestBudget.compute(contentBytes, () -> Writes.packContents(request));
     }
   }
 

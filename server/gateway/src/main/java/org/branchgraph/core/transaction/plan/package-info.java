@@ -10,8 +10,8 @@
  * stored, and reads that from a {@code RecordSource}. Conditions and adds are left to the leaders
  * where possible ({@code PropOperations}).
  *
- * <p>A plan belongs to one transaction and its lane. {@code Work} holds it to the request's memory
- * and time.
+ * <p>A plan belongs to one transaction and its lane. {@code RequestBudget} holds it to the
+ * request's memory and time.
  */
 @NullMarked
 package org.branchgraph.core.transaction.plan;

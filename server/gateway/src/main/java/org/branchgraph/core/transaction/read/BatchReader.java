@@ -34,7 +34,9 @@ public final class BatchReader {
   public BatchReader(Transaction transaction, GraphReader reader) {
     this.transaction = transaction;
     this.reader = reader;
-    source = RecordSource.paidBy(transaction.work(), spans -> transaction.read(spans, 0, false));
+    source =
+        RecordSource.paidBy(
+            transaction.requestBudget(), spans -> transaction.read(spans, 0, false));
   }
 
   /** The records, without links, of as many of the first entities as fit: of one at least. */
@@ -45,7 +47,7 @@ public final class BatchReader {
             .map(id -> Spans.entity(id, Part.HEADER, Part.CONDEMNED))
             .toList();
     List<Page> pages = source.readLeading(spans, Part.OUT);
-    transaction.rescues().rescue(pages);
+    transaction.readBarrier().rescue(pages);
     return pages;
   }
 
@@ -143,7 +145,7 @@ public final class BatchReader {
           }
         }
       }
-      transaction.rescues().rescue(whole);
+      transaction.readBarrier().rescue(whole);
       return whole;
     }
 

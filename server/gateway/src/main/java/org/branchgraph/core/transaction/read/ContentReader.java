@@ -133,7 +133,7 @@ public final class ContentReader {
   private @Nullable Content content(String id) {
     boolean onlySize = request.hasEnd() && request.getEnd() == 0;
     Page body = whole(Spans.entity(id, Part.HEADER, Part.CONDEMNED), !onlySize, Part.OUT);
-    transaction.rescues().rescue(List.of(body));
+    transaction.readBarrier().rescue(List.of(body));
     if (!Messages.exists(body)) {
       return null;
     }
@@ -157,7 +157,8 @@ public final class ContentReader {
   }
 
   private Page whole(Span span, boolean content, Part beyond) {
-    RecordSource source = RecordSource.paidBy(transaction.work(), spans -> read(spans, content));
+    RecordSource source =
+        RecordSource.paidBy(transaction.requestBudget(), spans -> read(spans, content));
     return source.readAll(List.of(span), beyond).getFirst();
   }
 

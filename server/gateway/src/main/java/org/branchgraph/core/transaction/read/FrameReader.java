@@ -74,7 +74,7 @@ public final class FrameReader {
     inherited = new ScanAhead(layers, transaction.deadline());
     source =
         RecordSource.paidBy(
-            transaction.work(),
+            transaction.requestBudget(),
             spans ->
                 isInherited()
                     ? layers.inherited(spans, 0, false, transaction.deadline()).await()
@@ -96,7 +96,7 @@ public final class FrameReader {
     // Flags lie in the branch's own layer, and changes to links have just passed all of that.
     boolean unflagged = isInherited() || (answer.hasInheritance() && query.getLinks());
     if (!unflagged) {
-      transaction.rescues().rescue(withFlags(shown));
+      transaction.readBarrier().rescue(withFlags(shown));
     }
     return answer.build();
   }
@@ -147,7 +147,7 @@ public final class FrameReader {
       if (progress.getDroppedCount() > dropped) {
         bytes += progress.getDropped(dropped).getSerializedSize();
       }
-      transaction.work().cover(Pages.DECODED_GROWTH * bytes);
+      transaction.requestBudget().cover(Pages.DECODED_GROWTH * bytes);
       pieces.add(pause.lane().offload(() -> encode(pages)));
     } while (!isLast(progress.build()) && !inherited.isSpent() && mayReadOn(bytes, pageBytes));
     return pieces;
@@ -176,7 +176,7 @@ public final class FrameReader {
     Page own = source.read(List.of(span)).getFirst();
     ForkChanges changes =
         transaction
-            .work()
+            .requestBudget()
             .compute(Pages.weight(List.of(own)), () -> ForkChanges.in(own, query, this::isShown))
             .orElse(null);
     if (changes == null) {

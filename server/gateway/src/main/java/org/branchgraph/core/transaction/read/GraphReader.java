@@ -89,7 +89,7 @@ public final class GraphReader {
     }
     ByteString entities =
         transaction
-            .work()
+            .requestBudget()
             .compute(
                 Pages.weight(pages) / ENCODING_SPEEDUP,
                 () ->
@@ -153,7 +153,7 @@ public final class GraphReader {
 
       @Override
       public void hold(long bytes) {
-        transaction.work().hold(bytes);
+        transaction.requestBudget().hold(bytes);
       }
 
       /** Its first page, and what follows its props. */
@@ -230,7 +230,7 @@ public final class GraphReader {
   }
 
   private List<Page> rescued(List<Page> pages) {
-    transaction.rescues().rescue(pages);
+    transaction.readBarrier().rescue(pages);
     return pages;
   }
 
@@ -305,7 +305,7 @@ public final class GraphReader {
       }
       flags = flags(suspects);
     }
-    transaction.rescues().rescue(flags);
+    transaction.readBarrier().rescue(flags);
   }
 
   private static ByteString flagOfOwner(Page links, boolean incoming) {

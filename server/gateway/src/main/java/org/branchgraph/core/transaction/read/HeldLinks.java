@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.api.Get;
 import org.branchgraph.api.LinksVersion;
+import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Pages;
@@ -37,8 +37,8 @@ final class HeldLinks {
     this.snapshot = snapshot;
     CatalogView catalog = transaction.layers().catalog().view();
     origin =
-        Figure.CLUSTER_ID.in(catalog)
-            + (Figure.REVIVALS.in(catalog) << Integer.SIZE)
+        CatalogScalar.CLUSTER_ID.in(catalog)
+            + (CatalogScalar.REVIVALS.in(catalog) << Integer.SIZE)
             + transaction.branch().getId();
   }
 

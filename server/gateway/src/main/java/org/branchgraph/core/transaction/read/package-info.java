@@ -8,8 +8,8 @@
  * {@code Traversal} for walks along links.
  *
  * <p>A reply is bounded, so a long result comes with a cursor for the rest. Whatever is shown must
- * first pass {@code Rescues}, or the collector might remove an entity that the transaction goes on
- * to use.
+ * first pass {@code CollectorReadBarrier}, or the collector might remove an entity that the
+ * transaction goes on to use.
  *
  * <p>Reads run in their request's fiber, on the session's lane. Only the columns of a frame are
  * built on workers.

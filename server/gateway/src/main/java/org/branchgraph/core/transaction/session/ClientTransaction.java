@@ -39,8 +39,8 @@ import org.branchgraph.core.transaction.read.FrameReader;
 import org.branchgraph.core.transaction.read.GraphReader;
 import org.branchgraph.core.transaction.read.ReplyDraft;
 import org.branchgraph.core.transaction.read.Traversals;
-import org.branchgraph.core.usage.Tab;
 import org.branchgraph.core.usage.Task;
+import org.branchgraph.core.usage.UsageMeter;
 import org.branchgraph.core.view.Views;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +63,7 @@ final class ClientTransaction implements Task {
   private final HeapBudget heap;
   private final QueryEngine.Factory queryEngines;
   private final Caller caller;
-  private final Tab tab;
+  private final UsageMeter meter;
   private final TimeChecks.Check timeCheck;
   private @Nullable Traversals traversals;
   private @Nullable QueryEngine queries;
@@ -96,7 +96,7 @@ final class ClientTransaction implements Task {
       HeapBudget heap,
       QueryEngine.Factory queryEngines,
       Caller caller,
-      Tab tab,
+      UsageMeter meter,
       TimeChecks.Check timeCheck,
       long beganNanos) {
     this.transactions = transactions;
@@ -106,7 +106,7 @@ final class ClientTransaction implements Task {
     this.heap = heap;
     this.queryEngines = queryEngines;
     this.caller = caller;
-    this.tab = tab;
+    this.meter = meter;
     this.timeCheck = timeCheck;
 
     this.beganNanos = beganNanos;
@@ -224,7 +224,7 @@ final class ClientTransaction implements Task {
       if (cancelled != null) {
         throw cancelled;
       } else if (!request.hasCommit() && open.snapshot() != 0) {
-        tab.countRead();
+        meter.countRead();
         open.layers().requireUnerased();
         Quarantine.requireWhole(open.layers().branch(), open.snapshot());
       }
@@ -297,9 +297,9 @@ final class ClientTransaction implements Task {
     views.quotas().requireRoom(open.branch(), more, open.deadline());
     onlyUploads &= Uploads.admit(open, more);
     long unpacked = Weights.ofUnpackedFrames(more);
-    open.work().take(unpacked);
-    Checked checked = open.work().compute(weight + unpacked, () -> checked(more));
-    open.work().giveBack(unpacked);
+    open.requestBudget().take(unpacked);
+    Checked checked = open.requestBudget().compute(weight + unpacked, () -> checked(more));
+    open.requestBudget().giveBack(unpacked);
     Limits.checkTransaction(edits + checked.steps().size(), bytes + checked.bytes());
     return checked;
   }
@@ -307,7 +307,7 @@ final class ClientTransaction implements Task {
   private void add(Transaction open, Checked checked) {
     checked.steps().forEach(open::add);
     bytes += checked.bytes();
-    tab.countBytes(checked.bytes());
+    meter.countBytes(checked.bytes());
     edits += checked.steps().size();
   }
 
@@ -426,7 +426,7 @@ final class ClientTransaction implements Task {
     } else {
       reply.setCommitted(stamp);
       if (edits > 0) {
-        tab.countCommit();
+        meter.countCommit();
       }
     }
     return stamp != Transaction.UNFINISHED;

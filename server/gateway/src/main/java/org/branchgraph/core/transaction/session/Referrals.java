@@ -18,7 +18,6 @@ import org.branchgraph.api.Stretch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
@@ -35,6 +34,7 @@ public final class Referrals {
   static final long PERIOD_NANOS = 5_000_000_000L;
   public static final int NODES_NAMED = 8;
   private static final long PING_MILLIS = 250;
+  private static final int HELD_BACK_MAX = 10_000;
 
   /** The optimizing compiler takes a method up only after thousands of calls. */
   private static final int TRANSACTIONS_TO_WARM = 10_000;
@@ -85,6 +85,12 @@ public final class Referrals {
     return problem.getCutOff()
         ? problem.toBuilder().addAllUnreached(fallbacks.unreached()).build()
         : problem;
+  }
+
+  /** Counts a transaction as it arrives, so that its branch can be given the lanes it needs. */
+  void noteOffer(Begin begin, long nanos) {
+    int heldBack = Math.clamp(begin.getHeldBack(), -HELD_BACK_MAX, HELD_BACK_MAX);
+    router.offered().add(nanos, begin.getBranch(), 1 + heldBack);
   }
 
   /** Adds where the branch's next transactions had best go. */
@@ -181,8 +187,7 @@ public final class Referrals {
         isCutOff(),
         nodes(map, this::seemsInReach),
         unreached(map),
-        branch == 0 ? Fallbacks.Cut.NONE : fallbacks.cutThrough(branch),
-        ClusterVersion.of(map));
+        branch == 0 ? Fallbacks.Cut.NONE : fallbacks.cutThrough(branch));
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.branchgraph.core.transaction.session;
 
+import static com.google.protobuf.CodedInputStream.decodeZigZag32;
 import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
@@ -125,6 +126,7 @@ final class RequestParser {
         case Begin.HAS_OTHER_NODES_FIELD_NUMBER -> into.setHasOtherNodes(flag());
         case Begin.FRESH_ONLY_FIELD_NUMBER -> into.setFreshOnly(flag());
         case Begin.MESSAGE_FIELD_NUMBER -> into.setMessage(text());
+        case Begin.HELD_BACK_FIELD_NUMBER -> into.setHeldBack(decodeZigZag32((int) number()));
         default -> giveUp();
       }
     }

@@ -27,7 +27,7 @@ import org.branchgraph.core.transaction.commit.Resolver;
 import org.branchgraph.core.transaction.commit.StartQueue;
 import org.branchgraph.core.transaction.read.ReplyBatch;
 import org.branchgraph.core.transaction.read.ReplyDraft;
-import org.branchgraph.core.usage.Tab;
+import org.branchgraph.core.usage.UsageMeter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +57,7 @@ public final class Session {
   private final Consumer<Session> whenClosed;
   private final Lane lane;
   private final Caller caller;
-  private final Tab tab;
+  private final UsageMeter usage;
   private final Consumer<ReplyBatch> client;
   private final StartQueue.Line line;
   private final Long2ObjectMap<ClientTransaction> open = new SteadyMap<>();
@@ -82,7 +82,7 @@ public final class Session {
       Referrals referrals,
       Resolver resolver,
       Caller caller,
-      Tab tab,
+      UsageMeter usage,
       Supplier<ClientTransaction> transactions,
       Consumer<ReplyBatch> client,
       Consumer<Session> whenClosed) {
@@ -94,7 +94,7 @@ public final class Session {
     this.transactions = transactions;
     this.whenClosed = whenClosed;
     this.caller = caller;
-    this.tab = tab;
+    this.usage = usage;
     this.client = client;
 
     line = starts.new Line(caller, this::start);
@@ -134,6 +134,9 @@ public final class Session {
     for (int i = 0; i < requests.getRequestsCount(); i++) {
       Request request = requests.getRequests(i);
       meter.received(request.getId(), request.getOperationCase());
+      if (request.hasBegin()) {
+        referrals.noteOffer(request.getBegin(), heardNanos);
+      }
       line.add(request, Math.max(0, travelledMillis));
     }
     line.whenStarted(started);
@@ -228,7 +231,8 @@ public final class Session {
     }
 
     private void serveInFiber(ClientTransaction transaction) {
-      tab.stopwatch()
+      usage
+          .stopwatch()
           .spawn(
               () -> {
                 try {
@@ -243,7 +247,7 @@ public final class Session {
     }
 
     private void served(ClientTransaction transaction, @Nullable Failure failure) {
-      tab.answered(transaction, beganNanos);
+      usage.answered(transaction, beganNanos);
       if (transaction.isOver()) {
         open.remove(request.getTransaction(), transaction);
       }
@@ -332,7 +336,7 @@ public final class Session {
   private void flush() {
     ReplyBatch batch = outgoing;
     outgoing = new ReplyBatch();
-    tab.countBytes(batch.size());
+    usage.countBytes(batch.size());
     batch.finish(clock.now(), news());
     if (!closed) {
       client.accept(batch);

@@ -17,8 +17,8 @@ import org.branchgraph.core.transaction.Transactions;
 import org.branchgraph.core.transaction.commit.Resolver;
 import org.branchgraph.core.transaction.commit.StartQueue;
 import org.branchgraph.core.transaction.read.ReplyBatch;
-import org.branchgraph.core.usage.Tab;
 import org.branchgraph.core.usage.Tabs;
+import org.branchgraph.core.usage.UsageMeter;
 
 /** The clients' sessions on one lane. */
 public final class Sessions {
@@ -81,7 +81,7 @@ public final class Sessions {
   /** The consumer is called on this lane, first with an empty batch. */
   public Session open(Caller caller, Consumer<ReplyBatch> replies) {
     TimeChecks.Check timeCheck = timeChecks.new Check();
-    Tab tab = tabs.of(caller.user());
+    UsageMeter meter = tabs.of(caller.user());
     Supplier<ClientTransaction> begin =
         () ->
             new ClientTransaction(
@@ -92,7 +92,7 @@ public final class Sessions {
                 heap,
                 queries,
                 caller,
-                tab,
+                meter,
                 timeCheck,
                 lane.nanos());
     Session session =
@@ -104,7 +104,7 @@ public final class Sessions {
             referrals,
             resolver,
             caller,
-            tab,
+            meter,
             begin,
             replies,
             open::remove);

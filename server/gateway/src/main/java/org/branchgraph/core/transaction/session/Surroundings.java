@@ -17,5 +17,4 @@ public record Surroundings(
     boolean cutOff,
     List<String> reached,
     List<String> unreached,
-    Fallbacks.Cut cut,
-    int clusterVersion) {}
+    Fallbacks.Cut cut) {}

@@ -12,6 +12,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Resumption;
+import org.branchgraph.core.catalog.Resumptions;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.log.Member;
@@ -90,7 +92,7 @@ public final class Fallbacks {
     boolean cutOff = false;
     for (Promise<Poll> poll : required) {
       Poll offer = poll.await(deadline, "a replica");
-      cutOff |= offer.cutOff();
+      cutOff |= isCutOff(offer, layer);
       stamp = Math.min(stamp, offer.stamp());
     }
     if (cutOff && sampled.size() == SHARDS_SAMPLED) {
@@ -99,7 +101,7 @@ public final class Fallbacks {
     boolean heldBack = stamp < recent;
     for (Promise<Poll> poll : sampled) {
       Poll offer = poll.await(deadline, "a replica");
-      cutOff |= heldBack && offer.cutOff();
+      cutOff |= heldBack && isCutOff(offer, layer);
       stamp = offer.stamp() == 0 ? stamp : Math.min(stamp, offer.stamp());
     }
     return new Offer(stamp, cutOff);
@@ -119,7 +121,33 @@ public final class Fallbacks {
             .toList();
     return new Offer(
         served.stream().mapToLong(Poll::stamp).min().orElse(0),
-        served.stream().anyMatch(Poll::cutOff));
+        served.stream().anyMatch(poll -> isCutOff(poll, layer)));
+  }
+
+  private boolean isCutOff(Poll poll, int layer) {
+    return poll.cutOff()
+        || poll.answers().stream()
+            .filter(ReplicaStatus::getHeldLong)
+            .findAny()
+            .filter(held -> cannotBeCompared(layer, held.getEra()))
+            .isPresent();
+  }
+
+  /**
+   * Whether the comparison after a full stop lacks the catalog or one of the layer's shards. If not
+   * it is only slow, however long it has taken.
+   */
+  private boolean cannotBeCompared(int layer, long era) {
+    if (!catalog.isInReach()) {
+      return true;
+    }
+    CatalogView view = catalog.view();
+    Set<Integer> awaited =
+        Resumptions.last(view) instanceof Resumption last && last.getEra() == era
+            ? Set.copyOf(last.getAwaitedList())
+            : Set.of();
+    return view.shardsOf(layer).stream()
+        .anyMatch(shard -> awaited.contains(shard.getId()) || lacksMajority(shard));
   }
 
   /**
@@ -169,7 +197,7 @@ public final class Fallbacks {
     List<Poll> polls = Promise.awaitAll(pollAll(suspects));
     List<String> beyond =
         IntStream.range(0, suspects.size())
-            .filter(i -> polls.get(i).cutOff())
+            .filter(i -> isCutOff(polls.get(i), layer))
             .mapToObj(suspects::get)
             .flatMap(this::unreached)
             .distinct()
@@ -234,7 +262,6 @@ public final class Fallbacks {
     boolean waiting =
         answers.stream().anyMatch(ReplicaStatus::getAwaitsVoter)
             && answers.stream().allMatch(status -> status.getLeader().isEmpty());
-    return new Poll(
-        answers, cutOff || waiting || answers.stream().anyMatch(ReplicaStatus::getHeldLong));
+    return new Poll(answers, cutOff || waiting);
   }
 }

@@ -125,11 +125,8 @@ public final class LeaderClocks {
         answer.onDone(unused -> overdue.remove(shard.getId()));
       } else if (answer.failure() == null) {
         ReplicaStatus status = router.requireUnsplit(layer, shard, answer.await());
-        stamp =
-            Math.max(
-                stamp, status.hasAcknowledged() ? status.getAcknowledged() : status.getClock());
-        // A leader of 0.4.0 has not proved that it leads.
-        told += status.hasAcknowledged() ? 1 : 0;
+        stamp = Math.max(stamp, status.getAcknowledged());
+        told++;
       }
     }
     return new Reading(stamp, told == shards.size());

@@ -44,9 +44,9 @@ final class Leases {
 
   private final Router router;
   private final int layer;
-  private final Habits habits;
+  private final WriteIntentPredictor writeIntents;
   private Claim claim;
-  private Habits.@Nullable Habit habit;
+  private WriteIntentPredictor.@Nullable Habit habit;
 
   /** The hashes of the first entities that it has read, in that order. */
   private final LongList entities = new LongArrayList();
@@ -62,9 +62,9 @@ final class Leases {
   /** It has read under a lease or has queued for it, and so does not give that back. */
   private boolean inUse;
 
-  Leases(Router router, int layer, Claim claim, Habits habits) {
+  Leases(Router router, int layer, Claim claim, WriteIntentPredictor writeIntents) {
     this.router = router;
-    this.habits = habits;
+    this.writeIntents = writeIntents;
     this.layer = layer;
     this.claim = claim;
   }
@@ -76,29 +76,32 @@ final class Leases {
   /** Has a read of these spans ask for leases. */
   void claimFor(StrongRead.Builder read, List<Span> spans) {
     if (habit == null) {
-      habit = habits.of(spans.size());
+      habit = writeIntents.of(spans.size());
       claim = claim.toBuilder().setUsualMillis(habit.usualMillis()).build();
     }
     inMidRead = true;
     lastReadNanos = router.lane().nanos();
     read.setClaim(claim).clearShared();
-    for (Span span : spans.subList(0, Math.min(spans.size(), Habits.ENTITIES_MAX))) {
+    for (Span span : spans.subList(0, Math.min(spans.size(), WriteIntentPredictor.ENTITIES_MAX))) {
       if (span.isWithinEntity()) {
-        if (entities.size() < Habits.ENTITIES_MAX && !entities.contains(span.hash())) {
+        if (entities.size() < WriteIntentPredictor.ENTITIES_MAX
+            && !entities.contains(span.hash())) {
           entities.add(span.hash());
         }
-        if (intentFor(span) == Habits.Intent.READS) {
+        if (intentFor(span) == WriteIntentPredictor.Intent.READS) {
           read.addShared(span.hash());
         }
       }
     }
   }
 
-  private Habits.Intent intentFor(Span span) {
-    Habits.Intent usual =
+  private WriteIntentPredictor.Intent intentFor(Span span) {
+    WriteIntentPredictor.Intent usual =
         Invariants.present(habit, "a read").intentFor(entities.indexOf(span.hash()));
     // A retry has probably just lost the entity to one that it shared it with.
-    return usual == Habits.Intent.UNSURE && claim.getRetries() > 0 ? Habits.Intent.WRITES : usual;
+    return usual == WriteIntentPredictor.Intent.UNSURE && claim.getRetries() > 0
+        ? WriteIntentPredictor.Intent.WRITES
+        : usual;
   }
 
   /** Learns from the transaction, once. The commit is empty if there is none. */
@@ -154,12 +157,12 @@ final class Leases {
             .setHolding(keeps);
     Deadline patience = deadline.within(deadline.millisLeft() / 2);
     for (int asked = 0; !patience.passed(); asked++) {
-      Habits.Intent intent = intentFor(contended);
-      boolean sharesLater = intent == Habits.Intent.UNSURE && asked == 0 && !keeps;
+      WriteIntentPredictor.Intent intent = intentFor(contended);
+      boolean sharesLater = intent == WriteIntentPredictor.Intent.UNSURE && asked == 0 && !keeps;
       boolean mayChange = sharesLater || Invariants.present(habit, "a read").isNew();
       long millis = mayChange ? Math.min(SHARE_AFTER_MILLIS * (asked + 1), ASK_MILLIS) : ASK_MILLIS;
       request
-          .setShared(intent != Habits.Intent.WRITES && !sharesLater)
+          .setShared(intent != WriteIntentPredictor.Intent.WRITES && !sharesLater)
           .setWaitMillis((int) Math.min(millis, patience.millisLeft()));
       long stamp = ask(contended.position(layer), request.build(), deadline);
       if (stamp != 0) {

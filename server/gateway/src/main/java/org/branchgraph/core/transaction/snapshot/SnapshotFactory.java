@@ -21,7 +21,7 @@ public record SnapshotFactory(
     Fallbacks fallbacks,
     RollCall rollCall,
     LeaderClocks leaderClocks,
-    Habits habits) {
+    WriteIntentPredictor writeIntents) {
 
   /** For the past, or a mirror. */
   public static boolean isFixed(Branch branch, Begin begin) {
@@ -43,13 +43,22 @@ public record SnapshotFactory(
 
   public StrongSnapshot strong(BranchReader layers, Claim claim, long after, boolean collector) {
     return new StrongSnapshot(
-        layers, clock, floor, views, router, leaderClocks, habits, claim, after, collector);
+        layers, clock, floor, views, router, leaderClocks, writeIntents, claim, after, collector);
   }
 
   /** For what edits depend on, which they write whatever the programs' habits. */
   public StrongSnapshot forEdits(BranchReader layers, Claim claim, long after) {
     return new StrongSnapshot(
-        layers, clock, floor, views, router, leaderClocks, new Habits(), claim, after, false);
+        layers,
+        clock,
+        floor,
+        views,
+        router,
+        leaderClocks,
+        new WriteIntentPredictor(),
+        claim,
+        after,
+        false);
   }
 
   private View mirrorView(Branch mirror, long after, Deadline deadline) {

@@ -90,7 +90,7 @@ public final class StrongSnapshot implements Snapshot {
       Views views,
       Router router,
       LeaderClocks leaderClocks,
-      Habits habits,
+      WriteIntentPredictor writeIntents,
       Claim claim,
       long after,
       boolean collector) {
@@ -103,7 +103,7 @@ public final class StrongSnapshot implements Snapshot {
     this.views = views;
     this.router = router;
     this.leaderClocks = leaderClocks;
-    leases = new Leases(router, layers.branch().getId(), claim, habits);
+    leases = new Leases(router, layers.branch().getId(), claim, writeIntents);
   }
 
   /** Has the first read fix the stamp, if asked to and if the branch lies on few enough shards. */
@@ -124,7 +124,7 @@ public final class StrongSnapshot implements Snapshot {
     return this;
   }
 
-  /** If not, it takes no leases, and so teaches {@link Habits} nothing. */
+  /** If not, it takes no leases, and so teaches {@link WriteIntentPredictor} nothing. */
   public StrongSnapshot claiming(boolean wanted) {
     claims = wanted;
     return this;

@@ -16,7 +16,6 @@ import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.ClientChange;
-import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.query.error.QueryError;
@@ -112,10 +111,8 @@ public record IndexApi(Catalog catalog, Clock clock) {
           "a cluster may have " + INDEXES_MAX + " indexes at most; drop one");
     }
     var row = IndexRow.newBuilder().setType(request.getType()).addAllProps(request.getPropsList());
-    if (ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, update)) {
-      row.setOwner(caller.user());
-    }
-    update.put(IndexService.INDEXES, request.getName(), row.build());
+
+    update.put(IndexService.INDEXES, request.getName(), row.setOwner(caller.user()).build());
   }
 
   private static void drop(Caller caller, IndexChange request, Catalog.Update update) {

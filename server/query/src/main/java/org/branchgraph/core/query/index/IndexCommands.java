@@ -7,7 +7,6 @@ import org.branchgraph.api.Query;
 import org.branchgraph.api.QueryPage;
 import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
-import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.syntax.IndexCommand;
 import org.branchgraph.core.runtime.Clock;
@@ -78,10 +77,7 @@ public record IndexCommands(QueryEngine.Host host, IndexReader reader, Clock clo
             change, Indexes.in(catalog.refresh(host.transaction().deadline())).rows())) {
       page.putCounts(change.getDrops() ? "indexes-removed" : "indexes-added", 1);
     }
-    // Other clients may send it to a node of 0.4.0, which lacks the call.
-    if (request.getSendsIndexChanges()
-        && (request.getOverBolt()
-            || ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view()))) {
+    if (request.getSendsIndexChanges()) {
       return page.setIndexChange(change);
     }
     QueryError.checking(

@@ -1,5 +1,7 @@
 package org.branchgraph.core.query.push;
 
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -7,6 +9,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.branchgraph.api.CellBatch;
+import org.branchgraph.api.Descent;
+import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.PropScan;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.graph.Keys;
@@ -61,6 +65,12 @@ public final class ColumnScans {
 
   /** The transaction has no edits, and makes none. */
   public Scan open(PropScan scan, Transaction transaction, BatchReader reader) {
+    if (scan.getOwn() && !startsAtForkPoint(transaction.branch())) {
+      throw INVALID_ARGUMENT.because(
+          ("'%s' was copied onto another snapshot than it was forked from, so it cannot tell its"
+                  + " own values from inherited ones; scan it with both, or scan the original")
+              .formatted(transaction.branch().getName()));
+    }
     onUse.run();
     View view = transaction.wholeView();
     boolean isPlainBetter =
@@ -73,6 +83,27 @@ public final class ColumnScans {
     }
     transaction.countAsRead(view);
     return new ByLayers(scan, transaction, view);
+  }
+
+  /**
+   * Whether the branch's layer has just what the branch has written. A copy may instead lie on
+   * another stamp of its parent, on an earlier copy of itself, or on nothing.
+   */
+  private static boolean startsAtForkPoint(Branch branch) {
+    if (!branch.hasDescent()) {
+      return true;
+    }
+    Descent descent = branch.getDescent();
+    if (descent.getAncestorsCount() > 0) {
+      return branch.getForkedAt()
+          == descent.getAncestorsList().stream()
+              .mapToLong(GlobalSnapshot::getStamp)
+              .max()
+              .orElse(0);
+    }
+    // A fork of a branch that was still empty lies on the layer below that, at an earlier stamp.
+    long forkedAt = descent.getOwn(0).getAfter();
+    return branch.getParent() == 0 ? forkedAt == 0 : branch.getForkedAt() <= forkedAt;
   }
 
   /** Whether a scan would find a common type among no more than about so many entities. */

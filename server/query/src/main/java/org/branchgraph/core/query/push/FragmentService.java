@@ -18,6 +18,7 @@ import org.branchgraph.core.query.plan.Fragment;
 import org.branchgraph.core.query.plan.Route;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.TimeLimits;
 import org.branchgraph.core.shard.Replicas;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.session.Sessions;
@@ -38,8 +39,7 @@ public final class FragmentService {
   private static final FragmentReply WORKING =
       FragmentReply.newBuilder().setOutcome(FragmentReply.Outcome.WORKING).build();
 
-  /** Well within a caller's patience for one try. */
-  private static final long WAIT_MILLIS = 250;
+  private static final long WAIT_MILLIS = TimeLimits.MILLIS.workWait();
 
   private static final long UNUSED_MILLIS = TimeUnit.MINUTES.toMillis(10);
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.graph.Keys;
@@ -156,7 +157,7 @@ final class ViewScanner {
     return catalog
         .view()
         .branches()
-        .filter(it -> it.getParent() == layer && it.getDeletedAt() == 0)
+        .filter(it -> it.getParent() == layer && BranchStatus.of(it).isLive())
         .mapToLong(Branch::getForkedAt)
         .max()
         .orElse(0);

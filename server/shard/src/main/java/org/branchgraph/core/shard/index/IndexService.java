@@ -18,6 +18,7 @@ import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.TimeLimits;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Replicas;
 import org.branchgraph.core.shard.ScanSpec;
@@ -31,8 +32,7 @@ public final class IndexService {
   public static final Method<SearchRequest, SearchReply> SEARCH =
       new Method<>("index.search", SearchRequest.parser(), SearchReply.parser());
 
-  /** Well within a caller's patience for one try. */
-  private static final long BUILD_WAIT_MILLIS = 250;
+  private static final long BUILD_WAIT_MILLIS = TimeLimits.MILLIS.workWait();
 
   private static final int BUILDS_AT_ONCE = 2;
   private static final long TIDY_MILLIS = 5000;

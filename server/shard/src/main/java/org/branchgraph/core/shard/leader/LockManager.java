@@ -243,9 +243,18 @@ public final class LockManager {
         .findFirst()
         .ifPresentOrElse(at -> join(request, at), () -> leave(request));
     if (hold.isLease) {
-      hold.released.endsBy(patience);
+      awaitRelease(hold, patience);
     } else {
       proposer.awaitEasing(hold, patience);
+    }
+  }
+
+  private void awaitRelease(Locks.Hold lease, Deadline patience) {
+    lane.pace().beginLeaseWait();
+    try {
+      lease.released.endsBy(patience);
+    } finally {
+      lane.pace().endLeaseWait();
     }
   }
 

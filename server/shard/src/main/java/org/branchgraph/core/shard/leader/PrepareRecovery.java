@@ -20,8 +20,8 @@ import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.CommitAttempt;
 import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.CoordinatesRequest;
-import org.branchgraph.core.shard.Keepers;
 import org.branchgraph.core.shard.Prepared;
+import org.branchgraph.core.shard.RecoveryParticipants;
 import org.branchgraph.core.shard.Refusal;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.route.Outcomes;
@@ -34,8 +34,8 @@ import org.branchgraph.core.shard.state.Prepares;
  *
  * <p>After a second it asks the gateway, and leaves the commit alone while that is at work on it.
  * Recovering would abort a commit that is only slow, and bind prepares that the gateway may want to
- * withdraw. Otherwise the {@link Keepers} ask all participants and tell all, and the other
- * participants ask only the keepers.
+ * withdraw. Otherwise the {@link RecoveryParticipants} ask all participants and tell all, and the
+ * other participants ask only the keepers.
  */
 public final class PrepareRecovery {
   public static final long PERIOD_MILLIS = 250;
@@ -137,7 +137,7 @@ public final class PrepareRecovery {
     List<Integer> participants = request.getParticipantsList();
     return patience(prepared) == PERIODS_OF_PATIENCE
         && !request.getOnlyKeepers()
-        && Keepers.among(participants).size() == participants.size();
+        && RecoveryParticipants.among(participants).size() == participants.size();
   }
 
   private static int patience(Prepared prepared) {
@@ -152,7 +152,7 @@ public final class PrepareRecovery {
       return;
     }
     // Before format 5 every prepare listed all, but there too only the keepers need ask all.
-    List<Integer> keepers = Keepers.among(request.getParticipantsList());
+    List<Integer> keepers = RecoveryParticipants.among(request.getParticipantsList());
     Prepared kept =
         parts.stream()
             .filter(part -> keepers.contains(part.shard()))

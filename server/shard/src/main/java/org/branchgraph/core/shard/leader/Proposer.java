@@ -50,7 +50,7 @@ public final class Proposer {
 
   private static final long SPREAD_MILLIS = 250;
 
-  /** From a last entry until the group rests. A read above the ceiling meanwhile would wake it. */
+  /** From a last entry until quiescence. A read above the ceiling meanwhile would wake it. */
   private static final long QUIESCING_MILLIS = SPREAD_MILLIS + 250;
 
   /** Longer than the gaps in a stream of forks. */
@@ -110,7 +110,7 @@ public final class Proposer {
   private boolean quiesced;
   private boolean lastMayQuiesce;
 
-  /** Whether the last entry applied has a successor start above its voters' ceilings. */
+  /** Whether the last entry applied binds the next leader to the ceilings that voters promised. */
   private boolean heedsVoters;
 
   private long promisingUntilNanos;
@@ -129,6 +129,7 @@ public final class Proposer {
   /** The idle entries in a row, with those that heartbeats have made needless. */
   private int idleEntries;
 
+  /** Whether all followers are to get the next entry, and the news of its commit, at once. */
   private boolean spreads;
 
   /** How many requests are waiting for a lock to be released. */
@@ -148,7 +149,7 @@ public final class Proposer {
   /** The log's last entry may be one that took the ceiling back. */
   private boolean ceilingWithdrawn;
 
-  /** The last that the log was told of. */
+  /** The last era of the clock that an entry has named. */
   private long era;
 
   public Proposer(
@@ -315,7 +316,7 @@ public final class Proposer {
     return forkPoint;
   }
 
-  /** For a while, entries have a successor heed what its voters have promised. */
+  /** For a while, each entry binds the next leader to the ceilings that voters have promised. */
   void keepPromising() {
     boolean wasPromising = lane.nanos() - promisingUntilNanos < 0;
     promisingUntilNanos = lane.nanos() + PROMISING_NANOS;

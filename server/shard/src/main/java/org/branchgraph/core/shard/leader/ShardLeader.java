@@ -187,7 +187,7 @@ public final class ShardLeader {
         : append(request, readWriteSet, Map.of());
   }
 
-  /** As {@link #obstacle}, which it calls last of all, after whatever that has to wait for. */
+  /** Waits for the rows that {@link #obstacle} needs, and for any split, and then calls it. */
   private Locks.@Nullable Hold awaitObstacle(
       CommitRequest request, ReadWriteSet readWriteSet, Validation validation) {
     while (true) {
@@ -272,6 +272,7 @@ public final class ShardLeader {
     if (request.getParticipantsCount() > 0 && request.getReadsCount() > 0) {
       // It is as slow as the slowest of its shards, and keeps writers waiting on all of them.
       proposer.hurry();
+      lane.pace().noteStrongPrepare();
     }
     return result;
   }
@@ -296,7 +297,10 @@ public final class ShardLeader {
     }
   }
 
-  /** Throws unless its reads hold. Null if nothing pending could change that, or its checks. */
+  /**
+   * The lock that the commit must wait for, or null if there is none. Throws if the shard refuses
+   * the commit, as when something that it read has changed.
+   */
   private Locks.@Nullable Hold obstacle(
       CommitRequest request, ReadWriteSet readWriteSet, Validation validation) {
     replica.requireHolds(readWriteSet);

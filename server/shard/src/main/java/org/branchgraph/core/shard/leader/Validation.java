@@ -25,7 +25,7 @@ import org.branchgraph.core.shard.Check;
 import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.Reads;
 import org.branchgraph.core.shard.Replica;
-import org.branchgraph.core.shard.leader.Presences.Presence;
+import org.branchgraph.core.shard.leader.ExistencePrecheck.Presence;
 import org.branchgraph.core.shard.read.LayerScan;
 import org.branchgraph.core.shard.read.ReadWatch;
 import org.branchgraph.core.shard.read.ReplicaRecords;
@@ -54,7 +54,7 @@ final class Validation implements AutoCloseable {
   /** One for each of the request's read sets, once they have turned out to need it. */
   private List<Watches.Use> uses = List.of();
 
-  private @Nullable Presences presences;
+  private @Nullable ExistencePrecheck precheck;
 
   /** By the keys of the headers. */
   private @Nullable Map<ByteString, PropGrowth> growths;
@@ -111,8 +111,8 @@ final class Validation implements AutoCloseable {
   @Override
   public void close() {
     uses.forEach(Watches.Use::close);
-    if (presences != null) {
-      presences.close();
+    if (precheck != null) {
+      precheck.close();
     }
   }
 
@@ -149,9 +149,11 @@ final class Validation implements AutoCloseable {
   /** Does most of the work of {@link #failedCheck}, and gives way meanwhile. */
   void lookAhead() {
     if (request.getChecksCount() > CHECKS_AT_ONCE) {
-      presences =
-          presences == null ? new Presences(replica, watches, request, this::lookUp) : presences;
-      presences.catchUp();
+      precheck =
+          precheck == null
+              ? new ExistencePrecheck(replica, watches, request, this::lookUp)
+              : precheck;
+      precheck.catchUp();
     }
   }
 
@@ -164,7 +166,7 @@ final class Validation implements AutoCloseable {
       }
       Check check = request.getChecks(i);
       long room = check.hasRoom() ? roomLeft(check) : Long.MAX_VALUE;
-      Presence presence = presences == null ? lookUp(check) : presences.of(i, room);
+      Presence presence = precheck == null ? lookUp(check) : precheck.of(i, room);
       if (presence.bodyBytes() > room) {
         throw Failure.Kind.NEAR_LIMIT.because("an entity has large props");
       } else if (presence.exists() != check.getExists()) {

@@ -5,10 +5,11 @@ import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchStatus;
+import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Comparison;
-import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.catalog.Resumption;
 import org.branchgraph.core.catalog.Resumptions;
@@ -132,7 +133,7 @@ public final class EraCheck {
 
   /** A replica that lags may still be in an era before the one that was compared last. */
   private boolean hasVerdict(CatalogView view, Progress progress) {
-    long checked = Figure.ERA_CHECKED.in(view);
+    long checked = CatalogScalar.ERA_CHECKED.in(view);
     return checked == progress.getEra()
         || (checked > progress.getEra() && progress.getEra() != clock.era());
   }
@@ -140,8 +141,7 @@ public final class EraCheck {
   /** The reader's node may not have heard the verdict yet. */
   private static boolean isQuarantined(CatalogView view, int layer, long stamp) {
     return view.branch(layer) instanceof Branch branch
-        && branch.getDeletedAt() == 0
-        && !branch.getMirror()
+        && BranchStatus.of(branch).isWritable()
         && Quarantine.covers(branch)
         && stamp > branch.getQuarantinedAbove();
   }

@@ -24,12 +24,12 @@ import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.shard.Reads;
-import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.shard.Skips;
 import org.branchgraph.core.shard.StoredValues;
 import org.branchgraph.core.shard.cache.ReplicaRows;
 import org.branchgraph.core.shard.state.StagedRecords;
+import org.branchgraph.core.shard.state.Stages;
 import org.branchgraph.core.store.CacheMiss;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
@@ -254,7 +254,7 @@ public final class LayerScan {
     long at = records.stage().getStamp();
     if (spec.getSuperseded() && at <= stamp) {
       // What a version supersedes may lie in the one place, and the version in the other.
-      throw Replica.draining();
+      throw Stages.draining();
     }
     Page pending =
         at <= Math.max(spec.getSince(), span.since())

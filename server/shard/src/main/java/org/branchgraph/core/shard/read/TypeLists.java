@@ -11,6 +11,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.TimeLimits;
 import org.branchgraph.core.shard.Replica;
 import org.jspecify.annotations.Nullable;
 
@@ -85,8 +86,7 @@ public final class TypeLists {
 
   /** One type in one layer of one replica. */
   final class Positions {
-    /** Well within a caller's patience for one try. Reads after that scan until it is made. */
-    private static final long BUILD_WAIT_MILLIS = 250;
+    private static final long BUILD_WAIT_MILLIS = TimeLimits.MILLIS.workWait();
 
     /** A type may have become rare by then. */
     private static final long COMMON_FOR_NANOS = TimeUnit.MINUTES.toNanos(10);

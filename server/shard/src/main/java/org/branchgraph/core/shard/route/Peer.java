@@ -3,6 +3,7 @@ package org.branchgraph.core.shard.route;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.branchgraph.core.runtime.TimeLimits;
 
 /**
  * How another node answers, and so what it may be sent. Thread-safe, and it never waits.
@@ -29,8 +30,7 @@ final class Peer {
   /** For so long, a replica that was overtaken or did not answer is asked last. */
   private static final long AVOIDED_NANOS = 2000 * MILLISECOND;
 
-  /** Above any distance within a cluster, and well below the time at which a first try ends. */
-  private static final long PROMPT_NANOS = 250 * MILLISECOND;
+  private static final long PROMPT_NANOS = TimeLimits.MILLIS.promptAnswer() * MILLISECOND;
 
   static final int WINDOW_MIN = 8;
   private static final int WINDOW_MAX = 1 << 14;

@@ -24,6 +24,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.TimeLimits;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.ReplicaStatus;
 import org.branchgraph.core.shard.ShardCalls;
@@ -36,7 +37,7 @@ public final class Router {
   public static final Comparator<String> POOLING_ORDER =
       Comparator.comparingInt(node -> HashCommon.murmurHash3(node.hashCode()));
 
-  private static final long FIRST_TRY_MILLIS = 700;
+  private static final long FIRST_TRY_MILLIS = TimeLimits.MILLIS.firstTry();
   private static final int SLOW_FIRST_TRY = 3;
 
   /** A healthy leader lets a decision wait up to 200 ms for an entry to ride with. */
@@ -77,6 +78,7 @@ public final class Router {
   private final Hedging hedging;
   private final OverdueCalls overdue;
   private final ReplicaCalls replicaCalls;
+  private final OfferedLoad offered;
   private final AtomicLong remoteReads = new AtomicLong();
   private IntFunction<@Nullable Replica> replicas = shard -> null;
 
@@ -95,6 +97,7 @@ public final class Router {
     feedback = new Feedback(lane, peers, members, waiting, unlisted);
     search = new LeaderSearch(rpc, catalog, peers, members, feedback, waiting);
     hedging = new Hedging(lane);
+    offered = new OfferedLoad(lane.nanos());
     overdue = new OverdueCalls(lane, feedback, search);
     replicaCalls = new ReplicaCalls(rpc, members, feedback, search, hedging, waiting, overdue);
     LeaderReports.serve(rpc, this::replicaHere);
@@ -103,6 +106,10 @@ public final class Router {
   /** How many reads this lane has sent to other nodes. Any thread may ask. */
   public long remoteReads() {
     return remoteReads.getOpaque();
+  }
+
+  public OfferedLoad offered() {
+    return offered;
   }
 
   public String self() {

@@ -14,7 +14,6 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.LoadCommand;
 import org.branchgraph.core.shard.LoadRun;
-import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.ShardLoad;
 import org.branchgraph.core.shard.ShardLoad.Phase;
 import org.branchgraph.core.store.Batch;
@@ -98,8 +97,8 @@ public final class LoadRuns {
       case INGEST -> {
         LoadRun run = command.getRun();
         if (load.getPhase() == Phase.OPEN
-            && Replica.holds(shard, run.getFrom())
-            && Replica.holds(shard, run.getTo() - 1)) {
+            && ShardState.holds(shard, run.getFrom())
+            && ShardState.holds(shard, run.getTo() - 1)) {
           load(run);
           batch.put(Column.META, keys.namedRun(run.getLayer(), run.getId()), run.toByteArray());
         }

@@ -39,7 +39,6 @@ import org.branchgraph.core.shard.PackedPuts;
 import org.branchgraph.core.shard.Prepared;
 import org.branchgraph.core.shard.Progress;
 import org.branchgraph.core.shard.Refusal;
-import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Rewrite;
 import org.branchgraph.core.shard.ShardLoad;
 import org.branchgraph.core.shard.SharedCommitList;
@@ -101,6 +100,10 @@ public final class ShardState {
     start.setAppliedIndex(Replication.FOUNDING_INDEX).setIndexedSince(start.getIndexedSince());
     byte[] key = new MetaKeys(start.getShard().getId()).progress();
     batch.put(Column.META, key, start.build().toByteArray());
+  }
+
+  public static boolean holds(Shard shard, long position) {
+    return position >= shard.getFrom() && position < shard.getTo();
   }
 
   public static List<KeyRange> ranges(Shard shard) {
@@ -303,7 +306,7 @@ public final class ShardState {
       LayerHold hold = state.getHold();
       if (hold.getPhase() == LayerHold.Phase.DECIDED
           && !hold.equals(layer(layer).getHold())
-          && Replica.holds(next.getShard(), Keys.firstPosition(layer))) {
+          && holds(next.getShard(), Keys.firstPosition(layer))) {
         activity.written(layer, hold.getReadableUntil() + 1, true, batch);
       }
     }
@@ -329,7 +332,7 @@ public final class ShardState {
         if (write.hash() != noted) {
           noted = write.hash();
           Invariants.check(
-              Replica.holds(next.getShard(), Keys.firstPosition(layer) | noted),
+              holds(next.getShard(), Keys.firstPosition(layer) | noted),
               "a commit writes only to its own shard");
           journal.addPosition(Keys.firstPosition(layer) | noted);
         }
@@ -467,8 +470,7 @@ public final class ShardState {
         long stamp = after.getShownAt();
         noteStamp(layer, stamp);
         next.setLoadedAt(Math.max(next.getLoadedAt(), stamp));
-        activity.written(
-            layer, stamp, Replica.holds(next.getShard(), Keys.firstPosition(layer)), batch);
+        activity.written(layer, stamp, holds(next.getShard(), Keys.firstPosition(layer)), batch);
         // As a stage's, its keys are too many to be listed.
         Commit.Builder commit = piece(layer, after.getEpoch(), stamp).setStage(after.getEpoch());
         store(commit.setAuthor(command.getAuthor()).setMessage(command.getMessage()).build());

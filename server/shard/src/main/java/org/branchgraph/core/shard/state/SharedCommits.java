@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.shard.CommitRequest;
-import org.branchgraph.core.shard.Keepers;
+import org.branchgraph.core.shard.RecoveryParticipants;
 import org.branchgraph.core.shard.SharedCommit;
 import org.branchgraph.core.shard.SharedCommitList;
 import org.branchgraph.core.store.Batch;
@@ -40,7 +40,7 @@ public final class SharedCommits {
   void note(CommitRequest request, long stamp, long eraStart, Batch batch) {
     List<Integer> listed = request.getParticipantsList();
     if (listed.size() > 1) {
-      int hub = Keepers.among(listed).getFirst();
+      int hub = RecoveryParticipants.among(listed).getFirst();
       for (int other : hub == keys.shard() ? listed : List.of(hub)) {
         if (other != keys.shard()) {
           note(other, request.getId(), stamp, eraStart, batch);

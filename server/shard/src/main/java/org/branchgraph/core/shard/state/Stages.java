@@ -15,6 +15,7 @@ import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.Stage;
 import org.branchgraph.core.shard.Staging;
@@ -262,5 +263,10 @@ public final class Stages {
     return stages.values().stream()
         .filter(stage -> stage.getPhase() == phase && (layer == 0 || stage.getLayer() == layer))
         .toList();
+  }
+
+  /** For one who reads the store itself, while that lacks a part of a committed stage. */
+  public static Failure draining() {
+    return Failure.Kind.UNAVAILABLE.because("a large commit is still being stored; try again");
   }
 }

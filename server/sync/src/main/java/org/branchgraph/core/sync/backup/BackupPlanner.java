@@ -24,7 +24,7 @@ import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.sync.BackupContents;
 import org.branchgraph.core.sync.BackupContents.Chain;
 import org.branchgraph.core.sync.lineage.Runs;
-import org.branchgraph.core.sync.lineage.Telling;
+import org.branchgraph.core.sync.lineage.TimelineAnnotator;
 import org.branchgraph.core.sync.send.Depths;
 import org.branchgraph.core.view.Layer;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,7 @@ public final class BackupPlanner {
   private final CatalogView catalog;
   private final Retained retained;
   private final Depths depths;
-  private final Telling telling;
+  private final TimelineAnnotator annotator;
   private final Map<SourceBranch, Chain> chains = new LinkedHashMap<>();
   private final SortedMap<Integer, SyncPlan.Wave.Builder> waves = new TreeMap<>();
 
@@ -52,9 +52,9 @@ public final class BackupPlanner {
       Retained retained,
       BackupContents earlier,
       List<NamedSnapshot> goals,
-      Telling telling,
+      TimelineAnnotator annotator,
       Collection<Snapshot> kept) {
-    this.telling = telling;
+    this.annotator = annotator;
     this.catalog = catalog;
     this.retained = retained;
     depths = new Depths(catalog);
@@ -155,7 +155,7 @@ public final class BackupPlanner {
     chain.addAllStops(stops).addEnds(stops.last());
     waves
         .computeIfAbsent(wave, unused -> SyncPlan.Wave.newBuilder())
-        .addRuns(Runs.whole(telling.addHistories(telling.stopAt(run, stops))));
+        .addRuns(Runs.whole(annotator.addHistories(annotator.stopAt(run, stops))));
   }
 
   private static Chain.Builder only(Chain chain, Predicate<Long> stays) {

@@ -6,6 +6,7 @@ import com.google.protobuf.Int64Value;
 import java.util.Set;
 import org.branchgraph.core.branch.Lifecycle;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.runtime.Clock;
@@ -31,7 +32,7 @@ public record Freeze(Catalog catalog, Clock clock, Router router) {
             deadline,
             update -> {
               Branch branch = update.branch(seen.getId());
-              if (branch == null || branch.getDeletedAt() != 0) {
+              if (branch == null || BranchStatus.of(branch).isDeleted()) {
                 throw UNAVAILABLE.because("another restore has just ended; try again");
               }
               Branch.Builder frozen = branch.toBuilder();
@@ -65,7 +66,7 @@ public record Freeze(Catalog catalog, Clock clock, Router router) {
               if (since.getValue() < before) {
                 update.remove(TABLE, id);
                 Branch branch = update.branch(Integer.parseInt(id));
-                if (branch != null && branch.getDeletedAt() == 0) {
+                if (branch != null && BranchStatus.of(branch).isLive()) {
                   new Lifecycle(catalog, clock, router)
                       .setLife(update, branch.toBuilder(), LayerState.Life.LIVE);
                 }

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.SourceBranch;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
@@ -170,6 +171,6 @@ final class ManifestReader {
   }
 
   private boolean isStored(Branch branch) {
-    return branch.getDeletedAt() == 0 || branch.getDeletedAt() >= catalog.horizon();
+    return BranchStatus.of(branch).isLive() || branch.getDeletedAt() >= catalog.horizon();
   }
 }

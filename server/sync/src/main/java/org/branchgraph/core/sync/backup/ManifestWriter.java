@@ -16,8 +16,8 @@ import org.branchgraph.api.Snapshot;
 import org.branchgraph.api.SourceBranch;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.MergeRules;
 import org.branchgraph.core.catalog.Picked;
 import org.branchgraph.core.catalog.Pin;
@@ -65,7 +65,7 @@ public final class ManifestWriter {
       int id = withoutBases.remove();
       byTarget.get(id).forEach(this::addBase);
       // A partner may have merged an earlier state of it than the restored branches have.
-      if (Snapshots.branch(catalog, id).getDeletedAt() != 0) {
+      if (BranchStatus.of(Snapshots.branch(catalog, id)).isDeleted()) {
         addPins(id, (key, pin) -> Pins.isForPartner(key) && mayTravel(id, pin.getStamp()));
       }
     }
@@ -76,17 +76,15 @@ public final class ManifestWriter {
     Manifest.Builder manifest = Manifest.newBuilder().setStamp(stamp).setComplete(true);
     entries.values().forEach(manifest::addBranches);
     manifest.putAllInheritedUntil(Predecessors.inheritedUntil(catalog));
-    if (ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog)) {
-      manifest.putAllSentBy(InheritedSyncs.upTo(catalog, stamp));
-      WallTimes times = new WallTimes(catalog);
-      manifest.setUnixMillis(times.toUnixMillis(stamp));
-      catalog
-          .branches()
-          .filter(each -> each.getRestoredAt() != 0)
-          .mapToLong(Branch::getSettledAt)
-          .max()
-          .ifPresent(restored -> manifest.setRestoredUnixMillis(times.toUnixMillis(restored)));
-    }
+    manifest.putAllSentBy(InheritedSyncs.upTo(catalog, stamp));
+    WallTimes times = new WallTimes(catalog);
+    manifest.setUnixMillis(times.toUnixMillis(stamp));
+    catalog
+        .branches()
+        .filter(each -> each.getRestoredAt() != 0)
+        .mapToLong(Branch::getSettledAt)
+        .max()
+        .ifPresent(restored -> manifest.setRestoredUnixMillis(times.toUnixMillis(restored)));
     Set<String> globs = new LinkedHashSet<>(patterns);
     entries.values().forEach(entry -> globs.remove(entry.getName()));
     return manifest.addAllGlobs(globs);
@@ -114,7 +112,7 @@ public final class ManifestWriter {
             .addAllWriters(branch.getWritersList())
             .addAllRules(MergeRules.of(catalog, branch.getId()))
             .setExpiresAt(ages.expiry(branch));
-    if (branch.getParent() != 0 && ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog)) {
+    if (branch.getParent() != 0) {
       addParent(entry, Snapshots.branch(catalog, branch.getParent()));
     }
     goal.getAncestorsList().forEach(ancestor -> entry(ancestor.getBranch()));
@@ -133,7 +131,7 @@ public final class ManifestWriter {
   private void addParent(Manifest.Entry.Builder entry, Branch parent) {
     long cluster = entry.getBranch().getCluster();
     entry.setParent(Runs.identity(cluster, parent));
-    if (parent.getDeletedAt() != 0
+    if (BranchStatus.of(parent).isDeleted()
         && catalog.branchNamed(parent.getName()) instanceof Branch heir
         && Rebases.firstOfLine(heir).equals(Rebases.firstOfLine(parent))) {
       entry.setParentsHeir(Runs.identity(cluster, heir));

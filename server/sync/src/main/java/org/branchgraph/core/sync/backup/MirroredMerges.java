@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pins;
@@ -93,7 +94,7 @@ public final class MirroredMerges {
       CatalogView catalog, Retained retained, Branch branch, long stamp) {
 
     return retained.holds(branch, stamp)
-        && (branch.getDeletedAt() == 0
+        && (BranchStatus.of(branch).isLive()
             || !retained.forkPoints(branch).isEmpty()
             || !catalog.rows(CatalogTable.PINS, branch.getId() + Pins.MERGE).isEmpty());
   }

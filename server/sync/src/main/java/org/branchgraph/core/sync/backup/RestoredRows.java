@@ -7,16 +7,17 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.random.RandomGenerator;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.SourceBranch;
 import org.branchgraph.core.branch.Layers;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.PublishedStamps;
 import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.sync.lineage.Copies;
 
 /**
@@ -27,7 +28,7 @@ final class RestoredRows {
   private record Absent(SourceBranch source, int parent, long forkedAt) {}
 
   private final Catalog.Update update;
-  private final RandomGenerator random;
+  private final Rpc rpc;
   private final long now;
 
   /** By layer. An update does not see its own writes. */
@@ -37,9 +38,9 @@ final class RestoredRows {
   private final Map<Absent, Branch.Builder> standIns = new HashMap<>();
   private final SequencedSet<Integer> newIds = new LinkedHashSet<>();
 
-  RestoredRows(Catalog.Update update, RandomGenerator random, long now) {
+  RestoredRows(Catalog.Update update, Rpc rpc, long now) {
     this.update = update;
-    this.random = random;
+    this.rpc = rpc;
     this.now = now;
   }
 
@@ -54,7 +55,13 @@ final class RestoredRows {
   }
 
   private Branch.Builder newRow(Absent absent) {
-    Layers.deal(update, random, absent.parent(), newIds.size() + 1, newIds);
+    Layers.deal(
+        update,
+        rpc.lane().random(),
+        absent.parent(),
+        newIds.size() + 1,
+        newIds,
+        Layers.lostShards(update.unguarded(), rpc));
     int id = newIds.getLast();
     Published mirrored =
         rows.containsKey(absent.parent())
@@ -93,7 +100,7 @@ final class RestoredRows {
             .orElseGet(() -> standIn(entry.getParent(), fork.getParent(), fork.getForkedAt()));
     fork.setParent(parent.getId());
     for (Branch.Builder heir : bySource.get(entry.getParentsHeir())) {
-      if (heir.getDeletedAt() == 0 && parent.getDeletedAt() != 0) {
+      if (BranchStatus.of(heir).isLive() && BranchStatus.of(parent).isDeleted()) {
         parent
             .setName(heir.getName())
             .setOwner(heir.getOwner())

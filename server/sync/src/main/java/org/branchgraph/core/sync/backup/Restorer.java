@@ -44,7 +44,7 @@ import org.branchgraph.core.sync.lineage.Predecessors;
 import org.branchgraph.core.sync.lineage.SyncPins;
 import org.branchgraph.core.sync.lineage.TimelineStamp;
 import org.branchgraph.core.sync.receive.Arrival;
-import org.branchgraph.core.sync.receive.Bookings;
+import org.branchgraph.core.sync.receive.DeliveryTransitions;
 import org.branchgraph.core.view.ViewReader;
 import org.branchgraph.core.view.Views;
 
@@ -119,7 +119,7 @@ public record Restorer(
     ManifestReader backup = new ManifestReader(update.unguarded(), origin, manifests);
     long now = clock.now();
     RestoreResult.Builder restored = RestoreResult.newBuilder();
-    RestoredRows rows = new RestoredRows(update, router.lane().random(), now);
+    RestoredRows rows = new RestoredRows(update, router.rpc(), now);
     Map<Branch.Builder, Manifest.Entry> named = new LinkedHashMap<>();
     for (Copies.Held copy : copies) {
       Manifest.Entry entry = backup.entryOf(copy);
@@ -193,10 +193,11 @@ public record Restorer(
   /** What refused or interrupted restores of other backups have loaded. */
   private void discardOtherAttempts(Catalog.Update update, long now) {
     Predicate<String> abandoned = other -> Origins.isRestoring(other) && !other.equals(origin);
-    Bookings bookings = new Bookings(router.lane(), clock, Caller.SYSTEM, update, 0);
+    DeliveryTransitions transitions =
+        new DeliveryTransitions(router.rpc(), clock, Caller.SYSTEM, update, 0);
     Arrival.under(update.unguarded(), "").stream()
         .filter(arrival -> abandoned.test(arrival.delivery().getOrigin()))
-        .forEach(bookings::drop);
+        .forEach(transitions::drop);
     update
         .unguarded()
         .rows(Copies.TABLE, "")

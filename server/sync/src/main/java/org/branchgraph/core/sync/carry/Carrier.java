@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.branchgraph.api.ApplyRequest;
+import org.branchgraph.api.ApplyResult;
 import org.branchgraph.api.Carried;
 import org.branchgraph.api.CarriedChunk;
 import org.branchgraph.api.CarrierGrpc;
@@ -39,6 +40,10 @@ public final class Carrier {
   private static final int CALLS_AT_ONCE = 16;
   private static final int CALLS_WAITING = 64;
   private static final int CALLS_ADVISED_PER_LANE = 3;
+
+  /** These spend most of their time at the partner, whose size the caller heeds too. */
+  private static final int SYNC_CALLS_ADVISED_PER_LANE = 12;
+
   private static final int OBJECTS_AT_ONCE = 4;
   private static final int FETCHED_CHUNKS_MAX = 1024;
   private static final long FETCHED_BYTES_MAX = 128 << 20;
@@ -93,9 +98,11 @@ public final class Carrier {
     if (!request.hasPartner() && !PASS.matcher(request.getPassKey()).matches()) {
       throw INVALID_ARGUMENT.because("name a partner, or a repository and the key of a pass");
     }
+    int callsPerLane = request.hasPartner() ? SYNC_CALLS_ADVISED_PER_LANE : CALLS_ADVISED_PER_LANE;
     return unlessHindered(
         () -> reach(request, deadline),
-        reached -> request.hasCut() ? cutAndDeliver(caller, request, deadline) : advice());
+        reached ->
+            request.hasCut() ? cutAndDeliver(caller, request, deadline) : advice(callsPerLane));
   }
 
   private Done reach(SendChunksRequest request, Deadline deadline) {
@@ -110,6 +117,7 @@ public final class Carrier {
   }
 
   private Carried cutAndDeliver(Caller caller, SendChunksRequest request, Deadline deadline) {
+    long began = lane.nanos();
     List<CutChunk> cut =
         api.call(SyncSourceGrpc.getCutChunksMethod(), caller, request.getCut(), deadline)
             .getChunksList();
@@ -117,27 +125,32 @@ public final class Carrier {
       account.take(2 * cut.stream().mapToLong(CutChunk::getSerializedSize).sum(), deadline);
       Deadline patience = inTimeToAnswer(deadline);
       return request.hasPartner()
-          ? toPartner(request, cut, patience)
+          ? toPartner(request, cut, patience, millisSince(began))
           : unlessHindered(
               () -> toRepository(request, cut, patience),
               sent -> Carried.newBuilder().addAllSent(sent).build());
     }
   }
 
-  private Carried toPartner(SendChunksRequest request, List<CutChunk> cut, Deadline deadline) {
+  private Carried toPartner(
+      SendChunksRequest request, List<CutChunk> cut, Deadline deadline, int cuttingMillis) {
     ApplyRequest.Builder apply = ApplyRequest.newBuilder().setOrigin(request.getOrigin());
     apply.addAllChunks(Lists.transform(cut, CutChunk::getChunk));
-    Carried.Builder carried = Carried.newBuilder();
+    Carried.Builder carried = Carried.newBuilder().setCuttingMillis(cuttingMillis);
+    long began = lane.nanos();
     try {
-      carried.setLeader(
-          outside
-              .apply(request.getPartner(), request.getGateway(), apply.build(), deadline)
-              .getLeader());
+      ApplyResult applied =
+          outside.apply(request.getPartner(), request.getGateway(), apply.build(), deadline);
+      carried.setLeader(applied.getLeader()).setApplied(applied.toBuilder().clearChunks());
       cut.forEach(chunk -> carried.addSent(ChunkHead.carried(chunk, "")));
     } catch (Failure failure) {
       carried.setObstacle(failure.getMessage()).setReached(failure.isTransient());
     }
-    return carried.build();
+    return carried.setDeliveringMillis(millisSince(began)).build();
+  }
+
+  private int millisSince(long nanos) {
+    return (int) ((lane.nanos() - nanos) / 1_000_000);
   }
 
   private List<CarriedChunk> toRepository(
@@ -174,7 +187,7 @@ public final class Carrier {
             account.giveBack(bytes);
             return request.hasApply()
                 ? apply(caller, request.getApply(), chunks, deadline)
-                : advice();
+                : advice(CALLS_ADVISED_PER_LANE);
           });
     }
   }
@@ -195,12 +208,12 @@ public final class Carrier {
         .build();
   }
 
-  private Carried advice() {
+  private Carried advice(int callsPerLane) {
     int lanes =
         NodeRoster.staying(catalog.view()).stream()
             .mapToInt(node -> Math.max(1, node.getShardLanes()))
             .sum();
-    return Carried.newBuilder().setCallsMax(CALLS_ADVISED_PER_LANE * lanes).build();
+    return Carried.newBuilder().setCallsMax(callsPerLane * lanes).build();
   }
 
   /**

@@ -15,6 +15,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.branchgraph.api.Run;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.Lookups;
@@ -62,6 +63,7 @@ public final class Cutter {
   private final ViewReader reader;
   private final Lookups lookups;
   private final View base;
+  private final long forkedAt;
   private final long since;
   private final List<Long> stops;
   private final Function<Long, View> viewAt;
@@ -69,23 +71,23 @@ public final class Cutter {
   /** For a scenario's run. Without a parent, old values are read with the new at no cost. */
   private final boolean sampled;
 
-  /** The copy may have published all up to {@code since}, so every record gets a later stamp. */
+  /** The copy may have published all up to the run's base, so every record gets a later stamp. */
   public Cutter(
       Catalog catalog,
       Router router,
       ViewReader reader,
       Lookups lookups,
       View base,
-      long since,
-      List<Long> stops,
+      Run run,
       Function<Long, View> viewAt) {
     this.catalog = catalog;
     this.router = router;
     this.reader = reader;
     this.lookups = lookups;
     this.base = base;
-    this.since = since;
-    this.stops = stops;
+    forkedAt = run.getBranch().getForkedAt();
+    since = Runs.since(run);
+    stops = run.getStopsList();
     this.viewAt = viewAt;
     sampled = stops.size() == 1 && viewAt.apply(stops.getFirst()).layers().size() > 1;
   }
@@ -237,6 +239,7 @@ public final class Cutter {
         new ViewDiff(router, reader, lookups, base, viewAt.apply(firstStop), Part::isMerged)
             .withRemains()
             .lookingUpOnly(record -> !sampled || Probes.includes(record, firstStop))
+            .keepingIfEqual(this::becomesOwn)
             .page(span, limit, deadline);
     if (changes.lastCommit() > since) {
       committed.put(firstStop, changes.lastCommit());
@@ -249,6 +252,14 @@ public final class Cutter {
       }
     }
     return new Trails(trails, end);
+  }
+
+  /** A scan of a fork's own values shows such a record, even if it equals the inherited one. */
+  private boolean becomesOwn(Version before, Version after) {
+    return before.getStamp() <= forkedAt
+        && after.getStamp() > forkedAt
+        && after.hasValue()
+        && (Keys.part(after.getKey()) == Part.HEADER || Keys.part(after.getKey()) == Part.PROP);
   }
 
   /** Another copy of the branch may lack old remains. A tombstone would say that a user did it. */
@@ -335,7 +346,7 @@ public final class Cutter {
     return history.build(resume);
   }
 
-  /** Goes on with the value that the record has at each later stop, where that is a change. */
+  /** Goes on with the value that the record has at each later stop, where the copy needs it. */
   private VersionTrail atStops(VersionTrail start, Version atStart, VersionTrail later) {
     SortedMap<Long, Version> newest = new TreeMap<>();
     for (Version version : later.versions()) {
@@ -344,10 +355,9 @@ public final class Cutter {
     List<Version> versions = new ArrayList<>(start.versions());
     newest.forEach(
         (stop, version) -> {
-          RecordChange change =
-              RecordChange.between(
-                  start.key(), versions.isEmpty() ? atStart : versions.getLast(), version);
-          if (change.differs()) {
+          Version before = versions.isEmpty() ? atStart : versions.getLast();
+          RecordChange change = RecordChange.between(start.key(), before, version);
+          if (change.differs() || becomesOwn(before, version)) {
             versions.add(version(change));
           }
         });

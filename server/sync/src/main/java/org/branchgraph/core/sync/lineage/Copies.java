@@ -9,6 +9,7 @@ import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.SourceBranch;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
@@ -39,7 +40,7 @@ public final class Copies {
     }
 
     public boolean isHidden() {
-      return branch.getName().isEmpty();
+      return !BranchStatus.of(branch).hasName();
     }
 
     public long last() {
@@ -180,7 +181,7 @@ public final class Copies {
   public static @Nullable Held at(CatalogView catalog, int layer) {
     Branch branch = catalog.branch(layer);
     Copy copy = catalog.get(TABLE, Integer.toString(layer));
-    return branch == null || branch.getDeletedAt() != 0 || copy == null
+    return branch == null || BranchStatus.of(branch).isDeleted() || copy == null
         ? null
         : new Held(branch, copy);
   }
@@ -191,7 +192,7 @@ public final class Copies {
         .filter(held -> held.follows(source))
         .filter(
             held ->
-                held.branch().getDeletedAt() == 0
+                BranchStatus.of(held.branch()).isLive()
                     || (held.copy().getReplaced()
                         && held.branch().getDeletedAt() >= catalog.horizon()))
         .toList();
@@ -199,7 +200,7 @@ public final class Copies {
 
   public static List<Held> under(CatalogView catalog, String origin) {
     return withDeleted(catalog, origin).stream()
-        .filter(held -> held.branch().getDeletedAt() == 0)
+        .filter(held -> BranchStatus.of(held.branch()).isLive())
         .toList();
   }
 
@@ -239,7 +240,7 @@ public final class Copies {
   /** The collector drops the layer once retention has passed and it has no forks. */
   public static void delete(Catalog.Update update, int layer, long now) {
     Branch branch = update.branch(layer);
-    if (branch != null && branch.getDeletedAt() == 0) {
+    if (branch != null && BranchStatus.of(branch).isLive()) {
       update.put(branch.toBuilder().setDeletedAt(now));
     }
   }

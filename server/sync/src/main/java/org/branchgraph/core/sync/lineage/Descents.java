@@ -8,10 +8,10 @@ import org.branchgraph.api.Descent;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.SourceBranch;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.DamagedStretches;
-import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.sync.Copy;
@@ -67,7 +67,8 @@ public final class Descents {
     }
     return descent
         .putAllDamaged(DamagedStretches.of(catalog, branch.getId()))
-        .setRemainsSince(since(branch, Figure.REMAINS_SINCE.in(catalog), descent.getRemainsSince()))
+        .setRemainsSince(
+            since(branch, CatalogScalar.REMAINS_SINCE.in(catalog), descent.getRemainsSince()))
         .setMarksSince(since(branch, ClusterVersion.marksSince(catalog), descent.getMarksSince()))
         .setForgottenUntil(
             Math.max(descent.getForgottenUntil(), Pins.forgottenUntil(catalog, branch.getId())))

@@ -7,6 +7,7 @@ import java.util.Set;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.sync.Copy;
@@ -24,7 +25,7 @@ public final class KeptBases {
             (layer, copy) -> {
               if (copy.getBasesCount() > 0
                   && catalog.branch(Integer.parseInt(layer)) instanceof Branch branch
-                  && !branch.getName().isEmpty()) {
+                  && BranchStatus.of(branch).hasName()) {
                 add(copy.getOrigin(), copy.getBasesList());
               }
             });

@@ -7,6 +7,7 @@ import java.util.Set;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.PublishedStamps;
@@ -59,7 +60,7 @@ public final class LostCopies {
         .filter(
             name ->
                 catalog.branch(descents.localId(name)) instanceof Branch own
-                    && own.getDeletedAt() == 0
+                    && BranchStatus.of(own).isLive()
                     && name.getStamp() > own.getForkedAt()
                     && descents.name(own.getId(), name.getStamp()).equals(name)
                     && retained.holds(own, name.getStamp()))

@@ -5,9 +5,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.branchgraph.api.ClusterHistory;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.catalog.Timelines;
 import org.branchgraph.core.compare.Retained;
@@ -34,7 +34,7 @@ final class OwnHistory {
     Map<Long, Long> revivals = LostCommits.ranges(catalog);
     Map<Long, Long> lostPlans = new TreeMap<>(revivals);
     // The record of plans began with remains, so an earlier pause may have had some.
-    long recordedAfter = Figure.REMAINS_SINCE.in(catalog);
+    long recordedAfter = CatalogScalar.REMAINS_SINCE.in(catalog);
     pauses.forEach(
         (from, to) -> {
           if (recordedAfter != 0 && to > recordedAfter) {

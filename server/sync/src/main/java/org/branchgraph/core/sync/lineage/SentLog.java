@@ -15,9 +15,9 @@ import org.branchgraph.api.SyncPlan;
 import org.branchgraph.api.UnfinishedRun;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.sync.Sending;
 
@@ -45,7 +45,7 @@ public final class SentLog {
                     .map(Snapshot::getStamp)
                     .collect(Collectors.toSet()));
     // The record began with the same data format as remains did.
-    long upgradedAt = Figure.REMAINS_SINCE.in(catalog);
+    long upgradedAt = CatalogScalar.REMAINS_SINCE.in(catalog);
     completeAfter =
         Math.max(
             upgradedAt == 0 ? Long.MAX_VALUE : upgradedAt,

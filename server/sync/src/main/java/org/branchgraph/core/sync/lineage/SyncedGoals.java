@@ -14,7 +14,6 @@ import org.branchgraph.api.UnfinishedRun;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.sync.MirrorExports.Export;
 
@@ -33,9 +32,7 @@ public final class SyncedGoals {
 
   public static void add(
       Catalog.Update update, Holdings partner, List<NamedSnapshot> goals, long ownStamp, long now) {
-    if (!ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, update)) {
-      return;
-    }
+
     Set<Snapshot> ends = ends(partner);
     String prefix = SyncPins.partnerId(partner) + "/";
     List.copyOf(update.unguarded().rows(TABLE, prefix).entrySet()).reversed().stream()

@@ -2,6 +2,7 @@ package org.branchgraph.core.sync.lineage;
 
 import org.branchgraph.api.Descent;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.PublishedStamps;
 
@@ -21,8 +22,7 @@ public record TimelineStamp(long stamp, long timeline, long plannedAt) {
     }
     // A mirror always ends at the stamp of a plan.
     boolean ends =
-        copy.getMirror()
-            && !copy.getName().isEmpty()
+        BranchStatus.of(copy).kind() == BranchStatus.Kind.MIRROR
             && published.equals(copy.getPublishedList().getLast());
     return new TimelineStamp(
         stamp, published.getTimeline(), ends ? stamp : published.getPlannedAt());

@@ -17,6 +17,7 @@ import java.util.function.ToLongFunction;
 import org.branchgraph.api.LoadRefusal;
 import org.branchgraph.api.LoadState.Phase;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.KeptStamps;
 import org.branchgraph.core.catalog.Quarantine;
@@ -133,7 +134,7 @@ public final class LoadDriver {
             }
           });
       return;
-    } else if (branch.getDeletedAt() != 0 && LoadJobs.isUndecided(job)) {
+    } else if (BranchStatus.of(branch).isDeleted() && LoadJobs.isUndecided(job)) {
       refuse(job, LoadJobs.because("its branch has been deleted"), deadline);
       return;
     }
@@ -184,7 +185,7 @@ public final class LoadDriver {
   /** A shard shows nothing of an erased branch either, which says nothing about its other ones. */
   private static void quarantine(Catalog.Update update, LoadJob job, Map<Shard, Long> lacking) {
     Branch branch = LoadJobs.branchOf(update, job);
-    if (branch != null && branch.getDeletedAt() == 0) {
+    if (branch != null && BranchStatus.of(branch).isLive()) {
       new KeptStamps(update, lacking).quarantineAsTheyAre();
     } else if (branch != null && !Quarantine.covers(branch)) {
       update.put(branch.toBuilder().setQuarantinedAbove(Collections.min(lacking.values())));
@@ -273,7 +274,7 @@ public final class LoadDriver {
         update -> {
           if (Objects.equals(job, LoadJobs.on(update, job.getLayer()))
               && LoadJobs.branchOf(update, job) instanceof Branch branch
-              && branch.getDeletedAt() == 0) {
+              && BranchStatus.of(branch).isLive()) {
             Attribution.record(update, job.getLayer(), job.getState().getStamp(), job.getAuthor());
             LoadJobs.put(update, LoadJobs.in(Phase.COMMITTING, job));
             update.put(

@@ -24,7 +24,6 @@ import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.branch.BranchNames;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Revoked;
 import org.branchgraph.core.catalog.SentMarks;
 import org.branchgraph.core.catalog.Shard;
@@ -36,6 +35,7 @@ import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
@@ -60,6 +60,7 @@ public final class ChunkInbox {
   /** A run's receipts are joined about once in so many chunks, and only if it has more. */
   private static final int RECEIPTS_PER_JOIN = 64;
 
+  private static final long RECEIVE_MILLIS_MIN = 10_000;
   private static final long JOIN_MILLIS = 600_000;
 
   private record Parcel(Chunk chunk, ByteString bytes, String label) {}
@@ -103,33 +104,51 @@ public final class ChunkInbox {
     book(
         runs.size(),
         deadline,
-        bookings ->
+        transitions ->
             runs.forEach(
-                run -> bookings.admit(bookings.arrival(origin, run), whole.contains(run))));
+                run -> transitions.admit(transitions.arrival(origin, run), whole.contains(run))));
     CatalogView catalogView = catalog.view();
     long largest =
         parcels.stream().mapToLong(each -> ChunkFormat.cargoBytes(each.chunk())).max().orElse(0);
     int width = Math.clamp(CARGO_BYTES_AT_ONCE / (largest + 1), 1, CHUNKS_AT_ONCE);
-    receive(
-        Parallel.map(
-            router.lane(),
-            parcels,
-            width,
-            each -> store(Arrival.of(catalogView, origin, each.chunk().getRun()), each, deadline)),
-        deadline);
+    List<Optional<Stored>> stored = new ArrayList<>();
+    long began = router.lane().nanos();
+    try {
+      Parallel.forEach(
+          router.lane(),
+          parcels,
+          width,
+          each -> {
+            Arrival arrival = Arrival.of(catalogView, origin, each.chunk().getRun());
+            stored.add(store(arrival, each, deadline));
+          });
+    } catch (Failure failure) {
+      if (failure.isTransient()) {
+        Promise<Done> unused = startReceiving(stored, deadline);
+      }
+      throw failure;
+    }
+    int writingMillis = (int) ((router.lane().nanos() - began) / 1_000_000);
+    startReceiving(stored, deadline).await(deadline, "the chunks' shards and the catalog");
     // A rival may take the layer before the chunk is booked, and the caller still has the file.
     whole.stream()
         .filter(run -> !run.getDirect())
         .map(run -> Arrival.of(catalog.view(), origin, run))
         .filter(arrival -> !arrival.missing().isEmpty())
         .forEach(ChunkInbox::requireUnneeded);
-    ApplyResult.Builder result = ApplyResult.newBuilder();
+    ApplyResult.Builder result = ApplyResult.newBuilder().setWritingMillis(writingMillis);
     result.setLeader(leaderOf(origin, parcels.getFirst().chunk()));
     for (Parcel parcel : parcels) {
       Chunk chunk = parcel.chunk();
       result.addChunksBuilder().setRun(chunk.getRun()).setRecords(chunk.getRecords());
     }
     return result.build();
+  }
+
+  /** May outlast the call, so that its repetition finds the receipts and skips those chunks. */
+  private Promise<Done> startReceiving(List<Optional<Stored>> stored, Deadline call) {
+    Deadline deadline = router.lane().deadline(Math.max(call.millisLeft(), RECEIVE_MILLIS_MIN));
+    return router.lane().start(() -> receive(stored, deadline));
   }
 
   /** A sender that goes there next saves its chunks a hop. */
@@ -144,13 +163,13 @@ public final class ChunkInbox {
   }
 
   /** Books some steps, in an update that may take so many new layers. */
-  void book(int layers, Deadline deadline, Consumer<Bookings> steps) {
+  void book(int layers, Deadline deadline, Consumer<DeliveryTransitions> steps) {
     Retries.update(
         catalog,
         deadline,
         update -> {
           Revoked.guardAgainst(update, caller.token());
-          steps.accept(new Bookings(router.lane(), clock, caller, update, layers));
+          steps.accept(new DeliveryTransitions(router.rpc(), clock, caller, update, layers));
           return Done.DONE;
         });
   }
@@ -165,9 +184,9 @@ public final class ChunkInbox {
       book(
           0,
           deadline,
-          bookings -> {
-            bookings.noteMarks(marked, stamp);
-            stored.forEach(each -> bookings.receive(each.arrival(), each.receipt()));
+          transitions -> {
+            transitions.noteMarks(marked, stamp);
+            stored.forEach(each -> transitions.receive(each.arrival(), each.receipt()));
           });
       for (var ofRun : Multimaps.index(stored, each -> each.arrival().key()).asMap().values()) {
         considerJoining(ofRun.iterator().next().arrival().in(before), ofRun.size());
@@ -222,18 +241,17 @@ public final class ChunkInbox {
       book(
           0,
           deadline,
-          bookings ->
-              stretches.forEach(each -> bookings.join(arrival, each, Stretches.joined(each))));
+          transitions ->
+              stretches.forEach(each -> transitions.join(arrival, each, Stretches.joined(each))));
     }
     List<List<ChunkReceipt>> waiting = Stretches.balanced(arrival.spooled());
-    if (!waiting.isEmpty()
-        && ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, arrival.catalog())) {
+    if (!waiting.isEmpty()) {
       Map<List<ChunkReceipt>, ChunkReceipt> listed =
           Maps.toMap(waiting, spoolOf(arrival, deadline)::list);
       book(
           0,
           deadline,
-          bookings -> listed.forEach((each, list) -> bookings.join(arrival, each, list)));
+          transitions -> listed.forEach((each, list) -> transitions.join(arrival, each, list)));
     }
   }
 

@@ -5,6 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import java.util.List;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.RunPlace;
+import org.branchgraph.api.SpreadRequest;
 import org.branchgraph.core.branch.BranchNames;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
@@ -19,12 +20,14 @@ import org.branchgraph.core.sync.lineage.Runs;
 
 /**
  * Tells a sender which nodes will store its runs, so that it can keep a queue for each. New mirrors
- * get their layers here, all in one update, which deals them out evenly.
+ * get their layers here, all in one update, which deals them out evenly, or over the shards of the
+ * node that the sender prefers.
  */
 public record RunPlaces(Catalog catalog, ChunkInbox inbox, String origin, Deadline deadline) {
   private static final int RUNS_MAX = 1024;
 
-  public List<RunPlace> of(List<Run> runs) {
+  public List<RunPlace> of(SpreadRequest request) {
+    List<Run> runs = request.getPlacedList();
     if (runs.size() > RUNS_MAX || !runs.stream().allMatch(Run::getDirect)) {
       throw INVALID_ARGUMENT.because("one call may place 1,024 runs, and only of a direct sync");
     }
@@ -38,12 +41,14 @@ public record RunPlaces(Catalog catalog, ChunkInbox inbox, String origin, Deadli
             .distinct()
             .filter(run -> lacksLayer(Arrival.of(before, origin, run)))
             .toList();
-    if (!founding.isEmpty()) {
+    if (!founding.isEmpty() && !request.getPostponing()) {
       inbox.book(
           founding.size(),
           deadline,
-          bookings ->
-              founding.forEach(run -> bookings.admit(bookings.arrival(origin, run), false)));
+          transitions -> {
+            transitions.prefer(request.getPreferredNode());
+            founding.forEach(run -> transitions.admit(transitions.arrival(origin, run), false));
+          });
     }
     CatalogView after = catalog.view();
     return runs.stream().map(run -> placeOf(Arrival.of(after, origin, run))).toList();

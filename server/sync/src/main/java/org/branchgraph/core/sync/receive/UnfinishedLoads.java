@@ -43,7 +43,7 @@ public final class UnfinishedLoads {
    * Frees their space at once, but for what they wrote into a mirror that stays. Returns how many
    * runs went.
    */
-  public static int giveUp(Catalog.Update update, Bookings bookings, String id) {
+  public static int giveUp(Catalog.Update update, DeliveryTransitions transitions, String id) {
     CatalogView catalog = update.unguarded();
     List<Arrival> arrivals =
         Arrival.under(catalog, "").stream()
@@ -53,8 +53,9 @@ public final class UnfinishedLoads {
       return 0;
     }
     for (Arrival arrival : arrivals) {
-      bookings.drop(arrival);
-      if (update.branch(bookings.current(arrival).delivery().getSpool()) instanceof Branch spool) {
+      transitions.drop(arrival);
+      if (update.branch(transitions.current(arrival).delivery().getSpool())
+          instanceof Branch spool) {
         Purges.purge(update, spool);
       }
     }

@@ -43,7 +43,7 @@ import org.branchgraph.core.sync.lineage.RunVerdict;
 import org.branchgraph.core.sync.lineage.Runs;
 import org.branchgraph.core.sync.lineage.SentLog;
 import org.branchgraph.core.sync.lineage.SyncPins;
-import org.branchgraph.core.sync.lineage.Telling;
+import org.branchgraph.core.sync.lineage.TimelineAnnotator;
 import org.branchgraph.core.sync.lineage.TimelineStamp;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
@@ -91,7 +91,7 @@ final class RunPlanner {
   private final Depths depths;
   private final SentLog log;
   private final Histories histories;
-  private final Telling telling;
+  private final TimelineAnnotator annotator;
   private final boolean takeOver;
   private final long cluster;
   private final List<Snapshot> goals;
@@ -105,7 +105,7 @@ final class RunPlanner {
       List<NamedSnapshot> goals,
       boolean takeOver) {
     this.histories = histories;
-    telling = new Telling(catalog, histories);
+    annotator = new TimelineAnnotator(catalog, histories);
     this.catalog = catalog;
     this.retained = retained;
     depths = new Depths(catalog);
@@ -364,7 +364,7 @@ final class RunPlanner {
   }
 
   private Run.Builder run(Subject subject, long start, NavigableSet<Long> stops) {
-    return telling.stopAt(from(subject, start, stops.first()), stops);
+    return annotator.stopAt(from(subject, start, stops.first()), stops);
   }
 
   private Run.Builder from(Subject subject, long start, long firstStop) {
@@ -457,7 +457,7 @@ final class RunPlanner {
   }
 
   private void add(int wave, Run.Builder run) {
-    add(wave, Runs.whole(telling.addHistories(run)));
+    add(wave, Runs.whole(annotator.addHistories(run)));
   }
 
   private void add(int wave, UnfinishedRun run) {

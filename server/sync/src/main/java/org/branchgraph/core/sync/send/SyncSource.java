@@ -32,10 +32,9 @@ import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.branch.ForeignStamps;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
-import org.branchgraph.core.catalog.ClusterVersion;
-import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.PlanPins;
 import org.branchgraph.core.catalog.Receipt;
@@ -77,7 +76,7 @@ import org.branchgraph.core.sync.lineage.Runs;
 import org.branchgraph.core.sync.lineage.SentLog;
 import org.branchgraph.core.sync.lineage.SyncPins;
 import org.branchgraph.core.sync.lineage.SyncedGoals;
-import org.branchgraph.core.sync.lineage.Telling;
+import org.branchgraph.core.sync.lineage.TimelineAnnotator;
 import org.branchgraph.core.sync.load.LoadJobs;
 import org.branchgraph.core.view.View;
 import org.branchgraph.core.view.ViewReader;
@@ -86,7 +85,6 @@ import org.branchgraph.core.view.Views;
 /** The source's end of sync. It keeps only pins, and a record of what it has sent. */
 public final class SyncSource {
   private static final int CHUNK_RECORDS_DEFAULT = 10_000;
-  private static final int PIECES_AT_ONCE_MIN = 2;
 
   /** A piece may turn out to take some megabytes, however small those before it were. */
   private static final int PIECES_AT_ONCE_MAX =
@@ -98,7 +96,14 @@ public final class SyncSource {
   private static final int CARGO_BYTES_AT_ONCE = 1 << 20;
 
   private static final int PIECES_MAX = 1024;
-  private static final int REPLY_BYTES = 4 << 20;
+
+  /**
+   * No further piece is begun in a reply of this size. A sender's window counts calls, so large
+   * chunks travel alone.
+   */
+  private static final int FULL_REPLY_BYTES = 1 << 20;
+
+  private static final int REPLY_BYTES_MAX = 4 << 20;
   private static final long YOUNG_ERA = 5 * Stamps.SECOND;
   private static final long POLL_MILLIS = 50;
 
@@ -257,7 +262,7 @@ public final class SyncSource {
       PlanRequest request,
       List<NamedSnapshot> goals,
       MirroredMerges mirrored) {
-    long forgotten = Figure.PARTNERS_FORGOTTEN.in(update);
+    long forgotten = CatalogScalar.PARTNERS_FORGOTTEN.in(update);
     if (request.hasForgotten() && request.getForgotten() != forgotten) {
       return SyncPlan.newBuilder().setForgotten(forgotten).build();
     }
@@ -279,7 +284,8 @@ public final class SyncSource {
     }
     Histories histories = new Histories(catalog, timelines);
     if (request.getBackup()) {
-      planBackup(update, retained, new Telling(catalog, histories), request, mirrored, plan);
+      planBackup(
+          update, retained, new TimelineAnnotator(catalog, histories), request, mirrored, plan);
     } else {
       RunPlanner planner =
           new RunPlanner(catalog, retained, histories, goals, request.getTakeOver());
@@ -308,7 +314,7 @@ public final class SyncSource {
   private void planBackup(
       Catalog.Update update,
       Retained retained,
-      Telling telling,
+      TimelineAnnotator annotator,
       PlanRequest request,
       MirroredMerges mirrored,
       SyncPlan.Builder plan) {
@@ -320,7 +326,7 @@ public final class SyncSource {
     new CopiedForkPoints(catalog, retained).originalsAmong(goals).forEach(listed::addOwnBase);
     BackupContents earlier = BackupLog.at(catalog, request.getSince());
     BackupPlanner planner =
-        new BackupPlanner(catalog, retained, earlier, goals, telling, listed.kept());
+        new BackupPlanner(catalog, retained, earlier, goals, annotator, listed.kept());
     long since = earlier.getChainsCount() == 0 ? 0 : request.getSince();
     Manifest manifest = listed.manifest(request.getBranchesList()).setSince(since).build();
     goals.forEach(
@@ -329,7 +335,7 @@ public final class SyncSource {
                 update, Snapshots.branch(catalog, goal.getSnapshot().getBranch())));
     BackupLog.add(update, manifest.getStamp(), since, planner.contents());
     plan.addAllWaves(planner.waves()).setManifest(manifest);
-    telling.addHistories(plan.getManifestBuilder());
+    annotator.addHistories(plan.getManifestBuilder());
   }
 
   /** Before the clock leaps, since the timeline that begins then would hide the sign. */
@@ -398,7 +404,8 @@ public final class SyncSource {
             update -> {
               int pins = SyncPins.releaseAll(change, update, partner) + more.applyAsInt(update);
               SyncedGoals.forget(update, partner);
-              Figure.PARTNERS_FORGOTTEN.set(update, Figure.PARTNERS_FORGOTTEN.in(update) + 1);
+              CatalogScalar.PARTNERS_FORGOTTEN.set(
+                  update, CatalogScalar.PARTNERS_FORGOTTEN.in(update) + 1);
               return Receipt.newBuilder()
                   .setReply(Released.newBuilder().setPins(pins).build().toByteString());
             });
@@ -434,7 +441,7 @@ public final class SyncSource {
     List<Long> due =
         PlanPins.dueForRenewal(
             catalog.view(), Pins.of(run.getBranch().getId(), Runs.stamp(run)), clock.now());
-    if (!due.isEmpty() && ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view())) {
+    if (!due.isEmpty()) {
       catalog.change(deadline, update -> PlanPins.renew(update, due, clock.now()));
     }
   }
@@ -446,9 +453,10 @@ public final class SyncSource {
     Lookups lookups = new Lookups(reader);
     long bytes = 0;
     long cargoBytes = 0;
-    for (int done = 0; done < pieces.size(); done = reply.getChunksCount()) {
+    while (reply.getChunksCount() < pieces.size() && bytes < FULL_REPLY_BYTES) {
+      int done = reply.getChunksCount();
       long fitting = (long) done * CARGO_BYTES_AT_ONCE / (cargoBytes + 1);
-      int width = Math.clamp(fitting, PIECES_AT_ONCE_MIN, PIECES_AT_ONCE_MAX);
+      int width = Math.clamp(fitting, 1, PIECES_AT_ONCE_MAX);
       List<CutRequest.Piece> wave = pieces.subList(done, Math.min(pieces.size(), done + width));
       List<Packed> fitted =
           Parallel.mapWhatFits(
@@ -465,7 +473,7 @@ public final class SyncSource {
         reply.addChunks(packed.chunk());
         bytes += packed.chunk().getChunk().size();
         cargoBytes += packed.cargoBytes();
-        if (bytes >= REPLY_BYTES) {
+        if (bytes >= REPLY_BYTES_MAX) {
           return reply.build();
         }
       }
@@ -496,8 +504,7 @@ public final class SyncSource {
                 reader,
                 lookups,
                 base,
-                Runs.since(run),
-                run.getStopsList(),
+                run,
                 stop -> Snapshots.view(catalogView, branch, stop))
             .cut(span, records, deadline);
     CutChunk.Builder chunk =

@@ -1,0 +1,18 @@
+package org.branchgraph.core.merge.sides;
+
+import com.google.protobuf.ByteString;
+import org.branchgraph.core.graph.Version;
+
+/** Takes what a merge decides. A key is written again only after {@link #written}. */
+public interface Outcome {
+  void write(Version version);
+
+  /** The target keeps this record as it is; had it been another, the merge might differ. */
+  void keep(ByteString key);
+
+  /** Reads what has been written by the time of the read, with the tombstones. */
+  MergeSide written();
+
+  /** The merge is about to read far more than it writes. */
+  default void expectLongSearch() {}
+}

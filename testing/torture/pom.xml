@@ -1,0 +1,29 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+    xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 http://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.branchgraph</groupId>
+    <artifactId>branchgraph-parent</artifactId>
+    <version>0.7.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>branchgraph-torture</artifactId>
+  <description>Injects faults under load and checks what clients saw.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.branchgraph</groupId>
+      <artifactId>branchgraph-bench</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.branchgraph</groupId>
+      <artifactId>branchgraph-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.branchgraph</groupId>
+      <artifactId>branchgraph-local</artifactId>
+    </dependency>
+  </dependencies>
+</project>
