@@ -10,4 +10,4 @@
 
 **Cost.** While the heap stays full, such a request may wait longer for its error.
 
-**Test.** None stages the race yet. `HeapGuardTest` meets it only by chance.
+**Test.** None staged it then, and [a gap remained](request-outruns-the-guard.md).

@@ -2,24 +2,17 @@ package org.branchgraph.server;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import com.sun.management.GarbageCollectionNotificationInfo;
-import java.lang.management.GarbageCollectorMXBean;
-import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryPoolMXBean;
-import java.lang.management.MemoryType;
-import java.util.List;
-import java.util.concurrent.Semaphore;
-import javax.management.Notification;
-import javax.management.NotificationEmitter;
-import javax.management.openmbean.CompositeData;
+import java.util.Arrays;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a node alive when the {@link HeapBudget}'s estimates are wrong. It measures the heap after
+ * Keeps a node alive when the {@link HeapBudget}'s estimates are wrong. It looks at the heap after
  * each of the JVM's collections, and raises the budget's alarm while live objects nearly fill it.
+ * Growing work looks too, and waits while the heap is measured, so it cannot outrun the guard.
  */
 final class HeapGuard {
   private static final Logger LOG = LoggerFactory.getLogger(HeapGuard.class);
@@ -44,12 +37,21 @@ final class HeapGuard {
   private static final int RESTS_PER_PAUSE = 10;
 
   private final HeapBudget budget;
-  private final Semaphore suspicions = new Semaphore(0);
-  private final List<String> heapPools =
-      ManagementFactory.getMemoryPoolMXBeans().stream()
-          .filter(pool -> pool.getType() == MemoryType.HEAP)
-          .map(MemoryPoolMXBean::getName)
-          .toList();
+  private final JvmCollections collections = new JvmCollections();
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("heap-guard").daemon().factory());
+
+  /** The counts of the collections that have been looked at. */
+  private volatile long[] seen = collections.counts();
+
+  private long measurements;
+
+  /** That of the alarm, or 0 without one. */
+  private long cutoffBytes;
+
+  /** The least that was live and on no account at the last measurement of this alarm. */
+  private long hiddenBytes;
 
   private HeapGuard(HeapBudget budget) {
     this.budget = budget;
@@ -58,67 +60,78 @@ final class HeapGuard {
   /** It runs until the process ends. */
   static void start(HeapBudget budget) {
     HeapGuard guard = new HeapGuard(budget);
-    for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
-      ((NotificationEmitter) collector)
-          .addNotificationListener((notice, _) -> guard.collected(notice), null, null);
-    }
-    Thread.ofPlatform().name("heap-guard").daemon().start(guard::watch);
+    guard.collections.afterEach(guard::check);
+    budget.guardWith(guard::check);
   }
 
-  private void collected(Notification notice) {
-    var collection = GarbageCollectionNotificationInfo.from((CompositeData) notice.getUserData());
-    long used =
-        collection.getGcInfo().getMemoryUsageAfterGc().entrySet().stream()
-            .filter(pool -> heapPools.contains(pool.getKey()))
-            .mapToLong(pool -> pool.getValue().getUsed())
-            .sum();
-    if (used > SUSPECT_SHARE * budget.heapBytes()
-        && !collection.getGcCause().equals("System.gc()")) {
-      suspicions.release();
+  private void check() {
+    if (!Arrays.equals(seen, collections.counts())) {
+      lookAtNewCollections();
     }
   }
 
-  private void watch() {
-    while (true) {
-      suspicions.acquireUninterruptibly();
-      stopWorkUntilThereIsRoom();
+  private synchronized void lookAtNewCollections() {
+    long[] counts = collections.counts();
+    // At the last cutoff nothing more can be stopped, so more collections would only stall the node.
+    if (cutoffBytes != CUTOFF_BYTES_MIN
+        && collections.leftSince(seen).anyMatch(bytes -> bytes > share(SUSPECT_SHARE))) {
+      measure();
+    } else {
+      seen = counts;
+    }
+  }
+
+  private synchronized void measureUnlessDoneSince(long measurement) {
+    if (measurement == measurements) {
+      measure();
+    }
+  }
+
+  private void measure() {
+    long measurement = ++measurements;
+    long began = System.nanoTime();
+    long heldBefore = budget.heldBytes();
+    // Only a full collection tells live objects from old garbage.
+    long live = collections.liveBytesAfter(System::gc);
+    long[] counts = collections.counts();
+    long heldAfter = budget.heldBytes();
+    // Accounts may change meanwhile, and the doubt is in favour of the stopped work.
+    if (hiddenBytes - (live - Math.min(heldBefore, heldAfter)) >= share(CULPRIT_SHARE)) {
+      budget.noteHiddenMemoryFreed();
+    }
+    if (live <= share(FULL_SHARE)) {
+      hiddenBytes = 0;
+      cutoffBytes = 0;
       budget.endAlarm();
+    } else {
+      hiddenBytes = live - Math.max(heldBefore, heldAfter);
+      stopMoreWork(live);
+      long rest =
+          cutoffBytes == CUTOFF_BYTES_MIN ? RESTS_PER_PAUSE * (System.nanoTime() - began) : 0;
+      var unused =
+          thread.schedule(
+              () -> measureUnlessDoneSince(measurement), GRACE_NANOS + rest, NANOSECONDS);
     }
+    seen = counts;
   }
 
-  private void stopWorkUntilThereIsRoom() {
-    Runtime jvm = Runtime.getRuntime();
-    long hiddenBefore = 0;
-    for (long cutoff = budget.heapBytes() / FIRST_CUTOFF_DIVISOR; ; ) {
-      long began = System.nanoTime();
-      // Only a full collection tells live objects from old garbage.
-      jvm.gc();
-      long live = jvm.totalMemory() - jvm.freeMemory();
-      suspicions.drainPermits();
-      long hidden = live - budget.heldBytes();
-      if (hiddenBefore - hidden >= CULPRIT_SHARE * budget.heapBytes()) {
-        budget.noteHiddenMemoryFreed();
-      }
-      hiddenBefore = hidden;
-      if (live <= FULL_SHARE * budget.heapBytes()) {
-        return;
-      }
-      budget.raiseAlarm(cutoff);
-      LOG.warn(
-          "{} of the heap's {} MiB are in use, of which requests account for {}; stopping those that have handled over {} KiB",
-          live >> 20,
-          budget.heapBytes() >> 20,
-          budget.heldBytes() >> 20,
-          cutoff >> 10);
-      if (cutoff == CUTOFF_BYTES_MIN) {
-        // Nothing more can be stopped, so more collections would only stall the node.
-        Uninterruptibles.sleepUninterruptibly(
-            GRACE_NANOS + RESTS_PER_PAUSE * (System.nanoTime() - began), NANOSECONDS);
-      } else {
-        var unused =
-            Uninterruptibles.tryAcquireUninterruptibly(suspicions, GRACE_NANOS, NANOSECONDS);
-      }
-      cutoff = Math.max(CUTOFF_BYTES_MIN, cutoff / NEXT_CUTOFF_DIVISOR);
-    }
+  private void stopMoreWork(long live) {
+    cutoffBytes =
+        cutoffBytes == 0
+            ? budget.heapBytes() / FIRST_CUTOFF_DIVISOR
+            : Math.max(CUTOFF_BYTES_MIN, cutoffBytes / NEXT_CUTOFF_DIVISOR);
+    budget.raiseAlarm(cutoffBytes);
+    // Caches have locks of their own, which work that waits for this one may hold.
+    thread.execute(budget::reclaim);
+    LOG.warn(
+        "{} of the heap's {} MiB are in use, of which requests account for {}; stopping those that have handled over {} KiB",
+        live >> 20,
+        budget.heapBytes() >> 20,
+        budget.heldBytes() >> 20,
+        cutoffBytes >> 10);
+  }
+
+  private double share(double ofHeap) {
+    return ofHeap * budget.heapBytes();
   }
 }

@@ -50,7 +50,7 @@ class HeapGuardTest {
       Lane lane = lanes.all().getFirst();
       Account account = budget.open();
       try (account) {
-        fill(account, budget.heapBytes());
+        fill(account);
       } catch (Failure failure) {
         Failure told = lane.submit(() -> account.verdictOn(failure, lane.deadline(600_000))).join();
         System.out.println(told.kind() + ": " + told.getMessage());
@@ -64,15 +64,12 @@ class HeapGuardTest {
       System.out.println("the next one is served");
     }
 
-    /** It keeps every other piece, and slows down near the end, lest it race the guard's thread. */
-    private static void fill(Account account, long heapBytes) throws InterruptedException {
+    /** It keeps every other piece, as fast as it can. */
+    private static void fill(Account account) {
       for (List<byte[]> held = new ArrayList<>(); ; ) {
         account.keep(PIECE_BYTES / 100);
         held.add(new byte[PIECE_BYTES]);
         held.set(held.size() - 1, held.getLast().clone());
-        if ((long) PIECE_BYTES * held.size() > 0.85 * heapBytes) {
-          Thread.sleep(5);
-        }
       }
     }
   }

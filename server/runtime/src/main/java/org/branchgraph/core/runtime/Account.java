@@ -16,6 +16,7 @@ public final class Account implements AutoCloseable {
   public static final Account UNMETERED = new Account(new HeapBudget(0), null, WithoutRoom.WAITS);
 
   private static final long STEP_BYTES = 8 << 10;
+  private static final long GUARDED_STEP_BYTES = 16 << 10;
   private static final long CLAIM_MILLIS = 30_000;
   private static final long VERDICT_POLL_MILLIS = 20;
 
@@ -92,7 +93,7 @@ public final class Account implements AutoCloseable {
    */
   public void handle(long bytes) {
     if (isMetered()) {
-      whole().handled += bytes;
+      noteHandled(bytes);
       if (reasonToStop() instanceof Failure reason) {
         throw reason;
       }
@@ -109,7 +110,7 @@ public final class Account implements AutoCloseable {
     // Work that began after the heap was measured did not fill it.
     if (alarm.number > whole.alarmsBefore && !alarm.equals(whole.suspectedBy)) {
       whole.suspectedBy = alarm;
-      alarm.suspects.incrementAndGet();
+      budget.noteStoppedBy(alarm);
     }
     return budget.shortage();
   }
@@ -274,7 +275,7 @@ public final class Account implements AutoCloseable {
     } else if (isBarredExtra() || reasonToStop() != null) {
       return false;
     }
-    whole().handled += bytes;
+    noteHandled(bytes);
     if (bytes <= covered) {
       return true;
     }
@@ -323,6 +324,15 @@ public final class Account implements AutoCloseable {
         budget.add(-drawn);
       }
       resign();
+    }
+  }
+
+  private void noteHandled(long bytes) {
+    Account whole = whole();
+    long stepsBefore = whole.handled / GUARDED_STEP_BYTES;
+    whole.handled += bytes;
+    if (whole.handled / GUARDED_STEP_BYTES > stepsBefore) {
+      budget.askGuard();
     }
   }
 

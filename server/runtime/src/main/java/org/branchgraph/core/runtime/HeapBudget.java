@@ -39,12 +39,9 @@ public final class HeapBudget {
 
     volatile boolean hasFreedHiddenMemory;
 
-    private final @Nullable Alarm earlier;
-
-    Alarm(long number, long cutoffBytes, @Nullable Alarm earlier) {
+    Alarm(long number, long cutoffBytes) {
       this.number = number;
       this.cutoffBytes = cutoffBytes;
-      this.earlier = earlier;
     }
   }
 
@@ -71,6 +68,8 @@ public final class HeapBudget {
   private volatile boolean hasWaiters;
   private final AtomicLong alarms = new AtomicLong();
   private volatile @Nullable Alarm alarm;
+  private volatile @Nullable Alarm lastToStopWork;
+  private volatile Runnable guard = () -> {};
 
   public HeapBudget(long heapBytes) {
     this(heapBytes, 0);
@@ -131,9 +130,23 @@ public final class HeapBudget {
     reclaimers.add(reclaimer);
   }
 
+  /** Has all that only saves time dropped. */
+  public void reclaim() {
+    reclaimers.forEach(Runnable::run);
+  }
+
+  /** Growing work runs the check now and then on its own thread, so it cannot outrun it. */
+  public void guardWith(Runnable check) {
+    guard = check;
+  }
+
+  void askGuard() {
+    guard.run();
+  }
+
   /** What to tell the caller whose work found no room. */
   public Failure shortage() {
-    reclaimers.forEach(Runnable::run);
+    reclaim();
     return Failure.Kind.UNAVAILABLE.because(
         "other requests fill this node's memory; try again later, or allow a longer timeout");
   }
@@ -144,8 +157,16 @@ public final class HeapBudget {
    * fails at its next step.
    */
   public void raiseAlarm(long cutoffBytes) {
-    alarm = new Alarm(alarms.incrementAndGet(), cutoffBytes, lastToStopWork());
-    reclaimers.forEach(Runnable::run);
+    alarm = new Alarm(alarms.incrementAndGet(), cutoffBytes);
+  }
+
+  /** Counts work that the alarm has stopped. Another may have been raised since it heard of it. */
+  synchronized void noteStoppedBy(Alarm heard) {
+    heard.suspects.incrementAndGet();
+    Alarm last = lastToStopWork;
+    if (alarm != null && (last == null || last.number < heard.number)) {
+      lastToStopWork = heard;
+    }
   }
 
   /** Says that much memory which no account had has come free since the alarm was raised. */
@@ -157,12 +178,12 @@ public final class HeapBudget {
 
   /** Stopped work may drop its memory only after further alarms, which have stopped nothing. */
   @Nullable Alarm lastToStopWork() {
-    Alarm current = alarm;
-    return current == null || current.suspects.get() > 0 ? current : current.earlier;
+    return lastToStopWork;
   }
 
-  public void endAlarm() {
+  public synchronized void endAlarm() {
     alarm = null;
+    lastToStopWork = null;
   }
 
   boolean isAlarmed() {

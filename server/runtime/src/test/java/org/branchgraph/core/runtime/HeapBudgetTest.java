@@ -89,6 +89,20 @@ class HeapBudgetTest {
   }
 
   @Test
+  void workThatHearsOfAnAlarmJustBeforeTheNextIsCreditedWithWhatItFrees() {
+    budget.raiseAlarm(64 * MIB);
+    HeapBudget.Alarm heard = budget.alarm();
+    budget.raiseAlarm(4 * MIB);
+    budget.noteStoppedBy(heard);
+
+    assertThat(budget.lastToStopWork()).isSameAs(heard);
+    budget.noteHiddenMemoryFreed();
+    assertThat(heard.hasFreedHiddenMemory).isTrue();
+    budget.endAlarm();
+    assertThat(budget.lastToStopWork()).isNull();
+  }
+
+  @Test
   void aSmallTransactionDrawsOnce() {
     Account transaction = budget.open();
     transaction.tryTake(3000);
