@@ -72,7 +72,8 @@ final class HeapGuard {
 
   private synchronized void lookAtNewCollections() {
     long[] counts = collections.counts();
-    // At the last cutoff nothing more can be stopped, so more collections would only stall the node.
+    // At the last cutoff nothing more can be stopped, so more collections would only stall the
+    // node.
     if (cutoffBytes != CUTOFF_BYTES_MIN
         && collections.leftSince(seen).anyMatch(bytes -> bytes > share(SUSPECT_SHARE))) {
       measure();

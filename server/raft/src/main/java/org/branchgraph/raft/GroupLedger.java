@@ -52,6 +52,8 @@ final class GroupLedger {
   private volatile MemberState state = MemberState.getDefaultInstance();
   private long committedIndex;
   private long committedTerm;
+  private long closedIndex;
+  private long closedStamp;
   private long counter;
   private long lastPosition;
   private long heardLeapPosition;
@@ -126,6 +128,18 @@ final class GroupLedger {
     committedTerm = term;
   }
 
+  /** Returns the position to sync. The record's header carries the committed index too. */
+  synchronized long keepClosing(long index, long stamp) {
+    closedIndex = index;
+    closedStamp = stamp;
+    return appendHearsay();
+  }
+
+  /** The stamp that was last kept, if that was at this index, and otherwise 0. */
+  synchronized long closedAt(long index) {
+    return index == closedIndex ? closedStamp : 0;
+  }
+
   /** Changes the state in a way that may be lost in a crash. */
   synchronized Receipt update(Consumer<MemberState.Builder> change) {
     MemberState.Builder changed = state.toBuilder();
@@ -194,6 +208,8 @@ final class GroupLedger {
     keepsGap = true;
     durableCounter.set(0);
     noteCommitted(0, 0);
+    closedIndex = 0;
+    closedStamp = 0;
     heard.clear();
     restate();
   }
@@ -238,6 +254,8 @@ final class GroupLedger {
       if (type == marked) {
         noteCommitted(hearsay.getCommittedIndex(), hearsay.getCommittedTerm());
       }
+      closedIndex = hearsay.getClosedIndex();
+      closedStamp = hearsay.getClosedStamp();
       heard.clear();
       for (Hearsay.Heard one : hearsay.getHeardList()) {
         heard.put(MemberNames.member(one.getNode(), one.getIncarnation()), one.getCounter());
@@ -247,7 +265,8 @@ final class GroupLedger {
   }
 
   private long appendHearsay() {
-    Hearsay.Builder hearsay = Hearsay.newBuilder();
+    Hearsay.Builder hearsay =
+        Hearsay.newBuilder().setClosedIndex(closedIndex).setClosedStamp(closedStamp);
     heard.forEach(
         (member, itsCounter) ->
             hearsay.addHeard(

@@ -112,6 +112,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public long closedOnDisk() {
+    return member.closedOnDisk();
+  }
+
+  @Override
   public long quiescedCeiling() {
     return member.quiescedCeiling();
   }

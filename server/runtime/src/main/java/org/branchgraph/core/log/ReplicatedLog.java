@@ -52,6 +52,9 @@ public interface ReplicatedLog {
   /** No entry that this member has yet to apply commits anything up to this stamp. */
   long closedOutsideLog();
 
+  /** The same by what the disk has, so that it outlasts a restart. */
+  long closedOnDisk();
+
   /** As an entry's ceiling: no successor of this member starts below it. */
   long quiescedCeiling();
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -200,6 +202,36 @@ class KeptStampTest {
   }
 
   @Test
+  void aSurvivorThatHasRestartedKeepsWhatAllReplicasHadForTwoSeconds() {
+    for (int quietMillis : List.of(0, 20_000)) {
+      play(
+          3,
+          site -> {
+            site.world.sleep(quietMillis);
+            Map<String, Long> commits = new TreeMap<>();
+            for (int i = 0; i < 20; i++) {
+              site.branch("main").fork("run" + i);
+              commits.put("run" + i, site.populate("run" + i, "weir", 1));
+            }
+            site.world.sleep(2000);
+            List<SimNode> lost = new ArrayList<>(site.cluster.nodes());
+            lost.forEach(SimNode::crash);
+            SimNode survivor = lost.remove(site.world.random().nextInt(3));
+            survivor.start();
+            site.world.sleep(10_000);
+            Admin.at(site.cluster, survivor).revive(lost);
+            lost.forEach(SimNode::wipe);
+            lost.forEach(SimNode::start);
+            site.world.sleep(15_000);
+
+            commits.forEach(
+                (fork, stamp) ->
+                    assertThat(keptStamp(site, fork)).as(fork).isGreaterThanOrEqualTo(stamp));
+          });
+    }
+  }
+
+  @Test
   void anAcceptedForkOfDeletedBranchesCanBeBackedUp() {
     play(
         3,
@@ -241,7 +273,7 @@ class KeptStampTest {
   /** Two of three nodes are lost, and the third has missed the work on some shards. */
   static void reviveWithout(Site site, Predicate<Shard> behind, Runnable work) {
     SimCluster cluster = site.cluster;
-    // A crash sets the survivor's kept stamp back by up to two seconds.
+    // A crash sets the survivor's kept stamp back by up to a second.
     site.world.sleep(5000);
     List<SimNode> lost = new ArrayList<>(cluster.nodes());
     SimNode survivor = lost.removeFirst();

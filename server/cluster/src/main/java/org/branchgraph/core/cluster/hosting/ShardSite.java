@@ -151,7 +151,7 @@ public final class ShardSite implements Site {
     Meter meter = sample(replica, rules);
     report
         .setServing(replica.isLeader() || !status.getLeader().isEmpty())
-        .setLagMillis(Math.max(0, clock.now() - replica.state().served(0)) / Stamps.MILLISECOND)
+        .setLagMillis(Math.max(0, clock.now() - replica.state().closed()) / Stamps.MILLISECOND)
         .setBytes(meter.bytes)
         .setCommitsPerSecond((float) meter.commitRate)
         .setReadsPerSecond((float) meter.readRate);

@@ -160,10 +160,14 @@ public final class Inventories {
       found.setReplacement(voters.replacement());
     }
     if (machine instanceof Replica replica) {
+      long closed = Math.max(replica.state().closed(), site.log(group).closedOnDisk());
+      Map<Integer, Long> held = replica.state().heldBelow(closed);
       found
           .setFrom(replica.shard().getFrom())
           .setTo(replica.shard().getTo())
-          .setSafe(replica.status(0).getSafe());
+          .setClosed(closed)
+          .putAllHeldAt(held)
+          .setSafe(held.values().stream().reduce(closed, Math::min));
       noteCatalog(found, replica.horizon().getCatalogVersion());
       noteCatalog(found, replica.state().progress().getForgottenIn());
       replica.state().layers().forEach(layer -> noteLayer(found, layer));

@@ -77,7 +77,7 @@ record ShardRevivals(Casualties casualties, List<Plan> plans) {
     for (Plan plan : plans) {
       for (Part part : plan.parts()) {
         if (part.survivor() instanceof ReplicaInventory survivor) {
-          kept.put(part.row(), survivor.getSafe());
+          kept.putAll(WholeRanges.of(part.row(), survivor));
         }
       }
     }

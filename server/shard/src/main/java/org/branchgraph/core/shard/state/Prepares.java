@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.shard.CommitAttempt;
@@ -92,6 +93,10 @@ public final class Prepares {
     return layer == 0 && !stampsByLayer.isEmpty()
         ? stampsByLayer.values().stream().mapToLong(Prepares::below).min().orElse(Long.MAX_VALUE)
         : below(stampsByLayer.get(layer));
+  }
+
+  Set<Integer> layers() {
+    return stampsByLayer.keySet();
   }
 
   private static long below(@Nullable SortedMultiset<Long> stamps) {

@@ -2,7 +2,9 @@ package org.branchgraph.core.shard.state;
 
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
+import com.google.common.collect.Sets;
 import com.google.common.collect.TreeRangeSet;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.Parser;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -11,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.branchgraph.api.CommitId;
@@ -177,12 +180,19 @@ public final class ShardState {
 
   /** The stamp up to which the store holds all of the layer; for layer 0, of every layer. */
   public long safe(int layer) {
-    return Math.min(served(layer), prepares.below(layer));
+    return Longs.min(closed(), readableUntil(layer), prepares.below(layer));
   }
 
-  /** As {@link #safe}, for the records that no undecided prepare writes. */
-  public long served(int layer) {
-    return Math.min(closed(), readableUntil(layer));
+  /** The layers that a hold or an undecided commit keeps below the stamp, each with its own. */
+  public Map<Integer, Long> heldBelow(long stamp) {
+    Map<Integer, Long> held = new TreeMap<>();
+    for (int layer : Sets.union(layers.keySet(), prepares.layers())) {
+      long whole = Math.min(readableUntil(layer), prepares.below(layer));
+      if (whole < stamp) {
+        held.put(layer, whole);
+      }
+    }
+    return held;
   }
 
   private long readableUntil(int layer) {
