@@ -1,6 +1,7 @@
 package org.branchgraph.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
@@ -23,6 +24,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.branchgraph.api.LoadState;
+import org.branchgraph.client.BulkLoads;
 import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.Isolation;
@@ -79,6 +82,19 @@ class LocalClusterTest {
     assertThat(status(cluster).get("nodes")).hasSize(4);
     LocalCluster.open(dir).nodes().forEach(node -> assertAllThere(cluster, node));
     assertSecretsAreKept(cluster);
+  }
+
+  @Test
+  void upReturnsWhileALoadHoldsMain() {
+    up("--port", port, "--nodes", 1);
+    try (Database db = LocalCluster.open(dir).connect()) {
+      LoadState load = BulkLoads.into(db.branch("main"), "job").beginAnew("survey");
+      assertThat(load.getPhase()).isEqualTo(LoadState.Phase.OPEN);
+
+      up();
+
+      assertThatThrownBy(() -> db.branch("main").fork("late")).hasMessageContaining("is loading");
+    }
   }
 
   @Test

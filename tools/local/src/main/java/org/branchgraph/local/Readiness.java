@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ClusterStatus;
+import org.branchgraph.api.LoadMessages;
 import org.branchgraph.api.StatusQuery;
 import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
@@ -31,7 +32,7 @@ final class Readiness {
     return obstacle;
   }
 
-  /** Whether a strong read through some node succeeds. */
+  /** Whether a strong read through some node succeeds, or is refused only because of a load. */
   boolean serves() {
     return serves(config);
   }
@@ -52,7 +53,7 @@ final class Readiness {
       return System.nanoTime() - startNanos > TIME_TO_BIND.toNanos();
     } catch (UnavailableException e) {
       obstacle = String.valueOf(e.getMessage());
-      return false;
+      return obstacle.contains(LoadMessages.HELD);
     }
   }
 

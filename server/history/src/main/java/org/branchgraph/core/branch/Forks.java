@@ -134,13 +134,13 @@ public record Forks(Catalog catalog, Clock clock, Router router, Views views, Vi
     };
   }
 
-  /** Nobody could read such a fork, or know what it has, until the load is decided. */
-  private static void requireBelowLoad(Catalog.Update update, int parent, long stamp) {
+  /** Nobody could read such a fork or tag, or know what it has, until the load is decided. */
+  static void requireBelowLoad(Catalog.Update update, int parent, long stamp) {
     if (update.branch(parent) instanceof Branch row
         && row.getLoading()
         && stamp > Math.max(row.getReadableUntil(), row.getForkedAt())) {
       throw UNAVAILABLE.because(
-          "an import is loading '%s'; wait for its end, or fork an earlier stamp"
+          "an import is loading '%s'; wait for its end, or name an earlier stamp"
               .formatted(row.getName()));
     }
   }

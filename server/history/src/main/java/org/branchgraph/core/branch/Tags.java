@@ -81,6 +81,7 @@ record Tags(
         throw ALREADY_EXISTS.because(
             "'%s' has a tag '%s' already; delete it first".formatted(branch.getName(), name));
       }
+      Forks.requireBelowLoad(update, holder.getId(), stamp);
       Branch.Builder keeping = present.toBuilder();
       if (Rebases.keepHolder(keeping, holder.getId())) {
         update.put(keeping);

@@ -2,6 +2,7 @@ package org.branchgraph.core.shard.state;
 
 import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 
+import org.branchgraph.api.LoadMessages;
 import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.shard.LayerHold;
@@ -93,7 +94,8 @@ public final class LayerHolds {
   private static Failure held(LayerState state) {
     return LOCKED.because(
         isLoading(state)
-            ? "an import is loading the branch; wait for its end, or undo it with `branchgraph import --abandon`"
+            ? LoadMessages.HELD
+                + "; wait for its end, or undo it with `branchgraph import --abandon`"
             : "a large merge is being written to the branch; try again shortly");
   }
 }

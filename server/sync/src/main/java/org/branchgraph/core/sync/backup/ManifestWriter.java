@@ -45,19 +45,11 @@ public final class ManifestWriter {
   private final Queue<Integer> withoutBases = new ArrayDeque<>();
   private final Set<Snapshot> kept = new LinkedHashSet<>();
 
-  public ManifestWriter(
-      CatalogView catalog, List<NamedSnapshot> goals, List<BasePin> mirrored, long now) {
+  public ManifestWriter(CatalogView catalog, Goals goals, List<BasePin> mirrored, long now) {
     ages = Ages.at(catalog, now);
     this.catalog = catalog;
-    // A mirror's stamps are another cluster's.
-    stamp =
-        goals.stream()
-            .map(NamedSnapshot::getSnapshot)
-            .filter(goal -> !Snapshots.branch(catalog, goal.getBranch()).getMirror())
-            .map(Snapshot::getStamp)
-            .findFirst()
-            .orElse(now);
-    goals.forEach(this::addGoal);
+    stamp = goals.stamp() == 0 ? now : goals.stamp();
+    goals.snapshots().forEach(this::addGoal);
     ListMultimap<Integer, BasePin> byTarget = ArrayListMultimap.create();
     BasePin.all(catalog).forEach(pin -> byTarget.put(pin.target(), pin));
     mirrored.forEach(pin -> byTarget.put(pin.target(), pin));

@@ -1,5 +1,7 @@
 package org.branchgraph.core.sync.load;
 
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.api.LoadRefusal;
@@ -9,6 +11,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.compare.Snapshots;
 import org.jspecify.annotations.Nullable;
 
@@ -36,19 +39,26 @@ public final class LoadJobs {
    */
   public static List<NamedSnapshot> beforeLoads(CatalogView catalog, List<NamedSnapshot> latest) {
     List<NamedSnapshot> readable = new ArrayList<>();
-    boolean keepsStamp = false;
     for (NamedSnapshot each : latest) {
       NamedSnapshot.Builder goal = each.toBuilder();
       Branch branch = Snapshots.branch(catalog, each.getSnapshot().getBranch());
       if (isFilling(catalog, branch) && branch.getReadableUntil() < each.getSnapshot().getStamp()) {
+        requireNoTagAbove(catalog, branch);
         goal.getSnapshotBuilder().setStamp(branch.getReadableUntil());
-      } else {
-        keepsStamp |= !branch.getMirror();
       }
       readable.add(goal.build());
     }
-    // A backup is known by its highest stamp, which must be a new one.
-    return keepsStamp ? readable : latest;
+    return readable;
+  }
+
+  /** A node of release 0.6.0 makes such tags, and nobody can read them until the load ends. */
+  private static void requireNoTagAbove(CatalogView catalog, Branch branch) {
+    if (Pins.tags(catalog, branch.getId()).values().stream()
+        .anyMatch(tag -> tag.getStamp() > branch.getReadableUntil())) {
+      throw INVALID_ARGUMENT.because(
+          "an import is loading '%s', which has a tag from since it began; wait for its end, or delete the tag"
+              .formatted(branch.getName()));
+    }
   }
 
   /** Null once it has been erased. */

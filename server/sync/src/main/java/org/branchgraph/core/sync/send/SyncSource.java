@@ -62,6 +62,7 @@ import org.branchgraph.core.sync.BackupContents;
 import org.branchgraph.core.sync.backup.BackupLog;
 import org.branchgraph.core.sync.backup.BackupPlanner;
 import org.branchgraph.core.sync.backup.CopiedForkPoints;
+import org.branchgraph.core.sync.backup.Goals;
 import org.branchgraph.core.sync.backup.ManifestWriter;
 import org.branchgraph.core.sync.backup.MirroredMerges;
 import org.branchgraph.core.sync.chunk.ChunkBounds;
@@ -168,16 +169,13 @@ public final class SyncSource {
     }
     for (int tries = 0; ; tries++) {
       List<NamedSnapshot> latest = snapshots.latest(branches, deadline);
-      List<NamedSnapshot> goals =
-          snapshots.withAncestors(
-              request.getBackup()
-                  ? LoadJobs.beforeLoads(catalog.refresh(deadline), latest)
-                  : latest);
-      awaitClock(goals);
+      List<NamedSnapshot> readable =
+          request.getBackup() ? LoadJobs.beforeLoads(catalog.refresh(deadline), latest) : latest;
+      Goals goals = new Goals(snapshots.withAncestors(readable), ownStamp(catalog.view(), latest));
+      awaitClock(goals.stamp());
       awaitParting(deadline);
-      var marker =
-          new ShardMarker(catalog, clock, router, ownStamp(catalog.view(), goals), deadline);
-      Set<Integer> asked = ownLayers(goals.stream().flatMap(SyncSource::layersOf));
+      var marker = new ShardMarker(catalog, clock, router, goals.stamp(), deadline);
+      Set<Integer> asked = ownLayers(goals.snapshots().stream().flatMap(SyncSource::layersOf));
       if (marker.mark(asked)) {
         SyncPlan plan = plan(caller, request, goals, deadline);
         // Only the plan tells which other branches travel as merge bases.
@@ -207,8 +205,7 @@ public final class SyncSource {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  private SyncPlan plan(
-      Caller caller, PlanRequest request, List<NamedSnapshot> goals, Deadline deadline) {
+  private SyncPlan plan(Caller caller, PlanRequest request, Goals goals, Deadline deadline) {
     // A fork made during the barrier should be among the stops.
     CatalogView catalogView = catalog.refresh(deadline);
     MirroredMerges mirrored = new MirroredMerges();
@@ -226,8 +223,7 @@ public final class SyncSource {
    * A shard's stamps can run ahead of the clock. A mirror never goes back, so the next branch of a
    * name, on whatever shard, must not be sent at a lower stamp than this one.
    */
-  private void awaitClock(List<NamedSnapshot> goals) {
-    long stamp = ownStamp(catalog.view(), goals);
+  private void awaitClock(long stamp) {
     router.lane().sleep(Math.max(0, stamp - clock.now()) / Stamps.MILLISECOND);
   }
 
@@ -260,8 +256,9 @@ public final class SyncSource {
       Catalog.Update update,
       Caller caller,
       PlanRequest request,
-      List<NamedSnapshot> goals,
+      Goals wanted,
       MirroredMerges mirrored) {
+    List<NamedSnapshot> goals = wanted.snapshots();
     long forgotten = CatalogScalar.PARTNERS_FORGOTTEN.in(update);
     if (request.hasForgotten() && request.getForgotten() != forgotten) {
       return SyncPlan.newBuilder().setForgotten(forgotten).build();
@@ -275,7 +272,7 @@ public final class SyncSource {
       }
     }
     SyncPlan.Builder plan = SyncPlan.newBuilder().addAllGoals(goals);
-    long stamp = ownStamp(catalog, goals);
+    long stamp = wanted.stamp();
     Timelines timelines = new Timelines(catalog);
     if (stamp != 0) {
       timelines.enter(clock.era(), clock.now(), router.lane().random());
@@ -285,7 +282,13 @@ public final class SyncSource {
     Histories histories = new Histories(catalog, timelines);
     if (request.getBackup()) {
       planBackup(
-          update, retained, new TimelineAnnotator(catalog, histories), request, mirrored, plan);
+          update,
+          retained,
+          new TimelineAnnotator(catalog, histories),
+          request,
+          wanted,
+          mirrored,
+          plan);
     } else {
       RunPlanner planner =
           new RunPlanner(catalog, retained, histories, goals, request.getTakeOver());
@@ -316,12 +319,13 @@ public final class SyncSource {
       Retained retained,
       TimelineAnnotator annotator,
       PlanRequest request,
+      Goals wanted,
       MirroredMerges mirrored,
       SyncPlan.Builder plan) {
     CatalogView catalog = update.unguarded();
-    List<NamedSnapshot> goals = plan.getGoalsList();
+    List<NamedSnapshot> goals = wanted.snapshots();
     ManifestWriter listed =
-        new ManifestWriter(catalog, goals, mirrored.bases(catalog, retained), clock.now());
+        new ManifestWriter(catalog, wanted, mirrored.bases(catalog, retained), clock.now());
     LostCopies.survivors(catalog, retained, LostCopies.all(catalog)).forEach(listed::addOwnBase);
     new CopiedForkPoints(catalog, retained).originalsAmong(goals).forEach(listed::addOwnBase);
     BackupContents earlier = BackupLog.at(catalog, request.getSince());
