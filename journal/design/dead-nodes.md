@@ -39,5 +39,6 @@ The missing fact was on the other side: a shard did not know that somebody had b
 The gateway checks its own row in the very copy of the catalog whose version an attempt carries. The check of flags, the wait for the catalog and the second lease are deleted.
 The price is one log entry on each shard, and that nobody is passed over while some shard has no majority. `DeadNodeTest.shardsTakeNoCommitFromANodeThatHasNotHeardThatItWasGivenUp` lets the node reach the shards but not the catalog. It passes on 26 seeds, and failed on 3 of 3 with the shards left untold. Four real nodes went on 230 s after a kill, and took the node back.
 
-**What remains.** A node that is retired in its absence is passed over after 150 s of silence and is not fenced; its reads still go by the age of its catalog.
-A node that refuses connections for a few seconds, as in a restart, still defers that pass's garbage.
+A node that is retired in its absence [gets the same fence](../bugs/collection/retired-node-commits-over-a-sweep.md), only sooner.
+
+**What remains.** A node that refuses connections for a few seconds, as in a restart, still defers that pass's garbage.

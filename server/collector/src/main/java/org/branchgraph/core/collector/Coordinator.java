@@ -43,6 +43,7 @@ final class Coordinator {
   /** A request is answered after this long, with how far its pass has come. */
   static final long WAIT_MILLIS = 500;
 
+  private static final long HORIZON_REST_MILLIS_MAX = 5000;
   private static final long TICK_MILLIS = 1000;
   private static final long PROGRESS_MILLIS = 10_000;
   private static final long PAUSE_MILLIS_MIN = 20_000;
@@ -208,7 +209,7 @@ final class Coordinator {
   }
 
   private void raiseHorizon() {
-    horizonRest = lane.deadline(Math.min(retentionMillis() / 4, Fences.POLL_MILLIS_MAX / 2));
+    horizonRest = lane.deadline(Math.min(retentionMillis() / 4, HORIZON_REST_MILLIS_MAX));
     horizons.raise(passes.isEmpty() ? Long.MAX_VALUE : passes.element().oldestSnapshot());
   }
 

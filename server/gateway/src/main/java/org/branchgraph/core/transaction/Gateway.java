@@ -63,7 +63,7 @@ public final class Gateway {
     this.queries = queries;
 
     MirrorChecks mirrors = new MirrorChecks(rpc, router, catalog, clock);
-    reader = new ViewReader(rpc, router, catalog, cache, heap, mirrors);
+    reader = new ViewReader(rpc, router, cache, heap, mirrors);
     MarkReader witnesses = new MarkReader(rpc, catalog);
     Liveness liveness = new Liveness(rpc, catalog, clock, reader);
     views = new Views(router, catalog, clock, liveness, mirrors, witnesses);

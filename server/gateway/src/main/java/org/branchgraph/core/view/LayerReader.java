@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
@@ -27,7 +26,6 @@ import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.ReplyRoom;
-import org.branchgraph.core.runtime.TimeLimits;
 import org.branchgraph.core.shard.Contention;
 import org.branchgraph.core.shard.Freshness;
 import org.branchgraph.core.shard.GetRequest;
@@ -60,15 +58,11 @@ public final class LayerReader {
     LayerPagesMessage ask(int shard, List<Span> spans, int room);
   }
 
-  private static final long TRUSTED_CATALOG_MILLIS = TimeLimits.MILLIS.trustedCatalog();
-
   private final Router router;
-  private final Catalog catalog;
   private final HeapBudget heap;
   private final MirrorChecks mirrors;
 
-  LayerReader(Router router, Catalog catalog, HeapBudget heap, MirrorChecks mirrors) {
-    this.catalog = catalog;
+  LayerReader(Router router, HeapBudget heap, MirrorChecks mirrors) {
     this.mirrors = mirrors;
     this.heap = heap;
     this.router = router;
@@ -195,7 +189,7 @@ public final class LayerReader {
           Call call =
               (shard, some, room) -> {
                 ScanSpec.Builder bounded = spec.toBuilder().setRoom(room);
-                if (spec.hasCatalogVersion() || (spec.getPinned() && mayMissErasures())) {
+                if (spec.hasCatalogVersion()) {
                   bounded.setCatalogVersion(map.version());
                 }
                 ScanLayerRequest part = request(bounded.build(), some);
@@ -206,15 +200,6 @@ public final class LayerReader {
               };
           return spread(map, spec.getLayer(), spans, call, payers.get(), spec.getContent());
         });
-  }
-
-  /**
-   * A node that has long been away may not know that a fork is gone, with the versions that it
-   * held. One that was given up is fenced, but one that was retired in its absence is not. Replicas
-   * then check the node's version of the catalog, which they do only for a scan.
-   */
-  boolean mayMissErasures() {
-    return catalog.ageMillis() > TRUSTED_CATALOG_MILLIS;
   }
 
   /** For those who ask a shard themselves. */

@@ -15,7 +15,6 @@ import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.branchgraph.core.catalog.Branch;
-import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
@@ -50,16 +49,11 @@ public final class ViewReader {
   private @Nullable LayerImages images;
 
   public ViewReader(
-      Rpc rpc,
-      Router router,
-      Catalog catalog,
-      InheritedCache cache,
-      HeapBudget heap,
-      MirrorChecks mirrors) {
+      Rpc rpc, Router router, InheritedCache cache, HeapBudget heap, MirrorChecks mirrors) {
     this.cache = cache;
     lane = router.lane();
     pacer = rpc.pacer();
-    layers = new LayerReader(router, catalog, heap, mirrors);
+    layers = new LayerReader(router, heap, mirrors);
     points = new PointReader(rpc, router);
     spare = new SpareReader(router.lane(), layers, heap);
   }
@@ -246,9 +240,7 @@ public final class ViewReader {
 
     @Override
     public Promise<PointAnswer> point(Layer layer, Span span, boolean liveOnly, int limit) {
-      return layer.pinned() && layers.mayMissErasures()
-          ? Promise.of(PointAnswer.Refused.SCAN_INSTEAD)
-          : points.read(layer, span, liveOnly, limit, deadline);
+      return points.read(layer, span, liveOnly, limit, deadline);
     }
 
     @Override

@@ -21,7 +21,7 @@ import org.branchgraph.core.runtime.Lane;
  *
  * <p>A revocation succeeds once every node has stored it, but a machine that is rolled back forgets
  * it. So a node whose folder may be old believes its copy only after it has caught up with the
- * catalog, or with a peer that believes its own. It lives on the control lane.
+ * catalog, or with a peer in service that believes its own. It lives on the control lane.
  */
 public final class TokenCopy {
   private static final Method<Empty, Empty> VOUCH =
@@ -48,6 +48,9 @@ public final class TokenCopy {
         (slot, request) -> {
           if (!isBelieved() || catalog.view().version() == 0) {
             throw UNAVAILABLE.because("node " + rpc.self() + " has not heard the catalog either");
+          } else if (catalog.view().get(CatalogTable.NODES, rpc.self()) instanceof NodeRow own
+              && !hearsRevocations(own)) {
+            throw UNAVAILABLE.because("node " + rpc.self() + " is leaving the cluster");
           }
           return request;
         });
@@ -96,10 +99,16 @@ public final class TokenCopy {
     catalog.successions().fetch(peer);
   }
 
+  /** A revocation may succeed without a node that retires, which has stored that it does. */
+  private static boolean hearsRevocations(NodeRow node) {
+    return !node.getRetiring();
+  }
+
   private List<String> somePeers() {
     List<String> peers =
         new ArrayList<>(
             catalog.view().rows(CatalogTable.NODES, "").values().stream()
+                .filter(TokenCopy::hearsRevocations)
                 .map(NodeRow::getAddress)
                 .filter(node -> !node.equals(rpc.self()))
                 .toList());

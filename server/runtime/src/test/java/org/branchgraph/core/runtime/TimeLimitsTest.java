@@ -13,7 +13,6 @@ class TimeLimitsTest {
   }
 
   private static TimeLimits withLeaseWait(long millis) {
-    return new TimeLimits(
-        700, 250, 250, 120_000, 150_000, 60_000, 600_000, millis, 150_000, 900_000);
+    return new TimeLimits(700, 250, 250, 60_000, 600_000, millis, 70_000, 150_000, 900_000);
   }
 }

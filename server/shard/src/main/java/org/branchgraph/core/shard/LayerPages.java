@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     say
  * @param era the pages lack only commits that were stamped in this era of the clock; 0 if unknown
  * @param eraStart a lower stamp may lack commits of an earlier era, to what was not read
- * @param forgottenIn to a reader with an older catalog, an erased layer may look empty
+ * @param forgottenIn to a reader with an older catalog, an erased layer may look empty, and a
+ *     pinned stamp may lack versions
  * @param wholeLayer one shard holds all of the layer
  * @param retired the layer's branch has been deleted, as far as the replica knows
  * @param tookLease the reader has a lease on some entity

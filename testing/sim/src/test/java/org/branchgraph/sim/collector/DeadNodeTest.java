@@ -14,7 +14,11 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.branchgraph.api.BranchName;
+import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.RetireRequest;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClusterVersion;
@@ -129,21 +133,47 @@ class DeadNodeTest {
 
   @Test
   void aNodeThatComesBackShowsNoErasedForkThoughItMustAskOthersForWhatThatInherited() {
-    pruneAndEraseWithout(
+    pruneAndEraseWithout(DeadNodeTest::lackingTheShardOfA);
+  }
+
+  /** A purge does not wait for the horizon, so a few seconds of absence are enough to miss it. */
+  @Test
+  void norAForkThatWasPurgedDuringAShortCut() {
+    Scene.play(
+        2,
+        FOUR.withRetention(10_000),
         scene -> {
-          List<String> holders =
-              scene
-                  .cluster
-                  .replication()
-                  .votersOf(scene.cluster.shardOf(scene.main, "a").getId())
-                  .stream()
-                  .map(Member::getNode)
-                  .toList();
-          return scene.cluster.nodes().stream()
-              .filter(node -> !holders.contains(node.address()))
-              .findFirst()
-              .orElseThrow();
+          SimNode silent = lackingTheShardOfA(scene);
+          Scene others = scene.without(silent);
+          draw(others.main, "root>a");
+          others.main.write(tx -> tx.set("a", Map.of("n", 1L)));
+          SimBranch fork = others.main.fork("done");
+          others.main.write(tx -> tx.set("a", Map.of("n", 2L)));
+          scene.world.sleep(30_000);
+          SimTransaction open = scene.cluster.client(silent).branch(fork).weak();
+          present(open, "root");
+          others.client.deleteBranch("done");
+          scene.world.sleep(500);
+          scene.cluster.isolate(List.of(silent));
+          scene.world.sleep(4000);
+          others.client.call(
+              BranchesGrpc.getPurgeBranchMethod(), BranchName.newBuilder().setName("done").build());
+          scene.world.sleep(40_000);
+
+          scene.cluster.starveOfCatalog(silent);
+          scene.world.network().heal();
+          ClientError.codeOf(() -> assertThat(open.number("a", "n")).isEqualTo(1));
         });
+  }
+
+  private static SimNode lackingTheShardOfA(Scene scene) {
+    int shard = scene.cluster.shardOf(scene.main, "a").getId();
+    List<String> holders =
+        scene.cluster.replication().votersOf(shard).stream().map(Member::getNode).toList();
+    return scene.cluster.nodes().stream()
+        .filter(node -> !holders.contains(node.address()))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static void pruneAndEraseWithout(Function<Scene, SimNode> chosen) {
@@ -264,6 +294,37 @@ class DeadNodeTest {
           assertThat(entities(others.main)).isEmpty();
 
           scene.cluster.starveOfCatalog(node);
+          scene.world.network().heal();
+          scene.world.sleep(5000);
+          open.put("ring", "T", Map.of(), ByteString.EMPTY);
+          assertThat(ClientError.codeOf(open::commit)).isEqualTo(ErrorCode.UNAVAILABLE);
+          assertThat(entities(others.main)).isEmpty();
+        });
+  }
+
+  /** The operator takes the retirement back, so only a fence can end the node's transactions. */
+  @Test
+  void aNodeThatWasRetiredInACutCommitsNothingOverWhatWasSwept() {
+    Scene.play(
+        1,
+        FOUR.withRetention(20_000),
+        scene -> {
+          SimNode node = scene.cluster.bystander();
+          Scene others = scene.without(node);
+          draw(others.main, "ring>ring/b>ring");
+          SimBranch remote = scene.cluster.client(node).branch(others.main);
+          remote.read(tx -> tx.get("ring"));
+          SimTransaction open = remote.weak();
+          present(open, "ring");
+          scene.cluster.isolate(List.of(node));
+          scene.world.sleep(10_000);
+          RetireRequest.Builder retirement = RetireRequest.newBuilder().setNode(node.name());
+          others.client.call(ClusterGrpc.getRetireNodeMethod(), retirement.build());
+          scene.world.sleep(190_000);
+          others.collect();
+          assertThat(entities(others.main)).isEmpty();
+
+          others.client.call(ClusterGrpc.getRetireNodeMethod(), retirement.setCancel(true).build());
           scene.world.network().heal();
           scene.world.sleep(5000);
           open.put("ring", "T", Map.of(), ByteString.EMPTY);

@@ -89,6 +89,40 @@ class RevokedTokensTest {
         });
   }
 
+  /** The snapshot is from before the retirement too, so only the retired node knows of that. */
+  @Test
+  void norDoesItOnTheWordOfARetiredNode() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = Outages.filled(world, 3);
+          SimNode retired = Outages.addSpare(cluster);
+          SimNode node = cluster.node(0);
+          SimUser otto = SimUser.create(cluster.client(node), "otto", TokenRole.READER);
+          world.sleep(3000);
+          node.host().store().flush();
+          Runnable restore = node.host().backUp();
+          cluster.retire(retired);
+          world.sleep(10_000);
+          retired.stop();
+          otto.revoke();
+
+          cluster.nodes().subList(0, 3).forEach(SimNode::crash);
+          restore.run();
+          cluster.replication().forgetHistory();
+          node.start();
+          retired.start();
+          world.sleep(15_000);
+
+          SimClient client = otto.via(List.of(node));
+          assertThatThrownBy(
+                  () ->
+                      client.call(
+                          ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance()))
+              .hasMessageContaining("accepts no token yet");
+        });
+  }
+
   @Test
   void aNodeThatIsCutOffIsNamedAndServesTheTokenUntilItHears() {
     Seeds.run(

@@ -47,6 +47,8 @@ public final class LeaseStops {
 
   private static final long WAIT_MILLIS = TimeLimits.MILLIS.leaseWait();
 
+  private static final long GIVE_UP_RETIRING_MILLIS = TimeLimits.MILLIS.giveUpRetiring();
+
   private static final long GIVE_UP_MILLIS_MIN = TimeLimits.MILLIS.giveUpMin();
 
   private static final long GIVE_UP_MILLIS_MAX = TimeLimits.MILLIS.giveUpMax();
@@ -88,14 +90,16 @@ public final class LeaseStops {
     CatalogView view = catalog.view();
     List<String> due =
         absentNodes().stream()
-            .filter(node -> !isGivenUp(view, node) && ageMillis(view, node) >= GIVE_UP_MILLIS_MIN)
+            .filter(
+                node -> !isGivenUp(view, node) && ageMillis(view, node) >= GIVE_UP_RETIRING_MILLIS)
             .toList();
     if (due.isEmpty() || !ClusterVersion.isInForce(ClusterVersion.SINCE_0_6_0, view)) {
       return;
     }
     Set<String> running = mayRun(due);
     for (String node : due) {
-      if ((!running.contains(node) || ageMillis(view, node) >= GIVE_UP_MILLIS_MAX)
+      if (ageMillis(view, node)
+              >= patienceMillis(NodeRoster.row(view, node), running.contains(node))
           && view.get(TABLE, node) instanceof LeaseStop stop) {
         catalog.change(
             lane.deadline(PERIOD_MILLIS),
@@ -106,6 +110,14 @@ public final class LeaseStops {
             });
       }
     }
+  }
+
+  /** Only a guess at whether the node's clients will be back. The fence makes any wait safe. */
+  private static long patienceMillis(NodeRow node, boolean mayRun) {
+    if (node.getRetiring()) {
+      return GIVE_UP_RETIRING_MILLIS;
+    }
+    return mayRun ? GIVE_UP_MILLIS_MAX : GIVE_UP_MILLIS_MIN;
   }
 
   private List<String> absentNodes() {

@@ -17,7 +17,6 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.HostNoise;
-import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.cluster.recovery.LeaseStops;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Batcher;
@@ -26,19 +25,15 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
-import org.branchgraph.core.runtime.TimeLimits;
 import org.branchgraph.core.transaction.session.Session;
 
 /** The coordinator's side of the fence: it polls every node, once for any number of branches. */
 public final class Fences {
-  /** A longer pause between polls starts the count of each node's silence anew. */
-  public static final long POLL_MILLIS_MAX = 10_000;
-
-  private static final long RETIRED_SILENCE_MILLIS = TimeLimits.MILLIS.retiredSilence();
+  private static final long CLOCK_MARGIN_MILLIS = 150_000;
 
   /** No transaction lasts this long, even with room for clocks that differ. */
   private static final long LIFETIME =
-      (Session.TRANSACTION_MILLIS_MAX + RETIRED_SILENCE_MILLIS) * Stamps.MILLISECOND;
+      (Session.TRANSACTION_MILLIS_MAX + CLOCK_MARGIN_MILLIS) * Stamps.MILLISECOND;
 
   private static final long ANSWER_MILLIS = 1000;
   private static final long NOTICE_MILLIS = 2500;
@@ -80,8 +75,6 @@ public final class Fences {
   private final Clock clock;
   private final Lane lane;
   private final Batcher<Question, Answers> polls;
-  private final Map<String, Long> heardNanos = new HashMap<>();
-  private Deadline unbroken;
 
   public Fences(Rpc rpc, Catalog catalog, Clock clock) {
     this.rpc = rpc;
@@ -89,7 +82,6 @@ public final class Fences {
     this.clock = clock;
     lane = rpc.lane();
     polls = new Batcher<>(lane, questions -> ask(together(questions)));
-    unbroken = lane.deadline(0);
   }
 
   public Poll poll() {
@@ -161,18 +153,11 @@ public final class Fences {
   }
 
   private Answers ask(Question question) {
-    if (unbroken.passed()) {
-      // Another coordinator may have heard them meanwhile.
-      heardNanos.clear();
-    }
-    unbroken = lane.deadline(2 * POLL_MILLIS_MAX);
-    long began = lane.nanos();
     long oldestPossible = Ages.now(catalog, clock).ago(LIFETIME);
     Deadline deadline = lane.deadline(ANSWER_MILLIS);
     // An old copy of the catalog may lack a node that has joined, or come back.
     boolean current = lane.spawn(() -> catalog.refresh(deadline)).settle() == null;
     Set<String> awaited = new TreeSet<>(nodesWithClients());
-    heardNanos.keySet().retainAll(awaited);
     Map<String, Promise<FenceReport>> asked = new TreeMap<>();
     for (String node : Sets.difference(awaited, question.settled())) {
       asked.put(node, ask(node, question.request()));
@@ -181,20 +166,11 @@ public final class Fences {
     asked.forEach(
         (node, reply) -> {
           if (reply.settle() == null) {
-            heardNanos.put(node, began);
             reports.put(node, reply.await());
-          } else if (hasRetiredInSilence(node, began)) {
-            awaited.remove(node);
           }
         });
     long stamp = question.request().getStamp();
     return new Answers(stamp, reports, List.copyOf(awaited), current, oldestPossible);
-  }
-
-  /** A node that is cut off cannot be told from a dead one, and its clients may still read. */
-  private boolean hasRetiredInSilence(String node, long nanos) {
-    NodeRow row = catalog.view().get(CatalogTable.NODES, node);
-    return silentMillis(node, nanos) > RETIRED_SILENCE_MILLIS && (row == null || row.getRetiring());
   }
 
   private List<String> quietFirst(Map<String, FenceReport> reports) {
@@ -210,10 +186,6 @@ public final class Fences {
             view.rows(CatalogTable.NODES, ""),
             node -> !node.getStopped() && !LeaseStops.isFenced(view, node.getAddress()))
         .keySet();
-  }
-
-  private long silentMillis(String node, long nanos) {
-    return (nanos - heardNanos.computeIfAbsent(node, unused -> nanos)) / 1_000_000;
   }
 
   private Promise<FenceReport> ask(String node, FenceRequest request) {

@@ -79,7 +79,7 @@ public final class PointReads {
       return Promise.of(refusal(failure));
     }
 
-    Found known = replica.answers().get(read, replica.state().progress().getForgottenIn());
+    Found known = replica.answers().get(read, replica.reads().forgottenIn(read.pinned()));
     if (known != null) {
       replica.load().noteRead();
       return Promise.of(known);

@@ -122,7 +122,7 @@ public final class ReplicaReads {
       return null;
     }
     replica.load().noteRead();
-    return describe(pages, layer, stamp, Math.max(stamp, safe), null, false);
+    return describe(pages, layer, stamp, Math.max(stamp, safe), null, false, false);
   }
 
   /** It does not wait: a read that has to gets a fiber. */
@@ -265,7 +265,7 @@ public final class ReplicaReads {
       requireReadable(layer, spans, stamp, spec.getPinned());
     }
     long validUntil = Math.max(stamp, Math.min(known, scan.validUntil()));
-    return describe(pages, layer, stamp, validUntil, scan, leased);
+    return describe(pages, layer, stamp, validUntil, scan, leased, spec.getPinned());
   }
 
   private LayerPages describe(
@@ -274,7 +274,8 @@ public final class ReplicaReads {
       long stamp,
       long validUntil,
       @Nullable LayerScan scan,
-      boolean leased) {
+      boolean leased,
+      boolean pinned) {
     Progress progress = state.progress();
     Shard shard = progress.getShard();
     return new LayerPages(
@@ -286,13 +287,23 @@ public final class ReplicaReads {
         replica.aheadAt(stamp),
         validUntil >= progress.getEraStart() ? progress.getEra() : 0,
         progress.getEraStart(),
-        progress.getForgottenIn(),
+        forgottenIn(pinned),
         shard.getFrom() <= Keys.firstPosition(layer)
             && shard.getTo() >= Keys.firstPosition(layer + 1),
         state.layer(layer).getLife() == LayerState.Life.RETIRED,
         leased,
         scan == null ? 0 : scan.roomNeeded(),
         null);
+  }
+
+  /**
+   * See {@link LayerPages#forgottenIn}. Only the catalog holds a pinned stamp, so its reader must
+   * know the version by which this replica has pruned.
+   */
+  long forgottenIn(boolean pinned) {
+    Progress progress = state.progress();
+    return Math.max(
+        progress.getForgottenIn(), pinned ? progress.getHorizon().getCatalogVersion() : 0);
   }
 
   /** Any other long read is a job's, which would only push the rows in use out of the cache. */
