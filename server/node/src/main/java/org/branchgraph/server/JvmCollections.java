@@ -4,7 +4,9 @@ import com.sun.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
+import java.lang.management.MemoryUsage;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import javax.management.NotificationEmitter;
@@ -41,7 +43,7 @@ final class JvmCollections {
     return IntStream.range(0, counts.length)
         .filter(i -> collectors.get(i).getCollectionCount() > counts[i])
         .mapToObj(i -> collectors.get(i).getLastGcInfo().getMemoryUsageAfterGc())
-        .mapToLong(pools -> heapPools.stream().mapToLong(pool -> pools.get(pool).getUsed()).sum())
+        .mapToLong(this::usedOfHeap)
         // The collectors that only count ZGC's pauses report no figures.
         .filter(bytes -> bytes > 0);
   }
@@ -51,5 +53,12 @@ final class JvmCollections {
     long[] before = counts();
     fullCollection.run();
     return leftSince(before).min().orElse(0);
+  }
+
+  private long usedOfHeap(Map<String, MemoryUsage> pools) {
+    return pools.entrySet().stream()
+        .filter(pool -> heapPools.contains(pool.getKey()))
+        .mapToLong(pool -> pool.getValue().getUsed())
+        .sum();
   }
 }
