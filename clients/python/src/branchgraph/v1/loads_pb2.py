@@ -14,7 +14,7 @@ _sym_db = _symbol_database.Default()
 from branchgraph.v1 import graph_pb2 as branchgraph_dot_v1_dot_graph__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1a\x62ranchgraph/v1/loads.proto\x12\x0e\x62ranchgraph.v1\x1a\x1a\x62ranchgraph/v1/graph.proto\"\'\n\x08LoadName\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\x0b\n\x03job\x18\x02 \x01(\t\"Y\n\x10\x42\x65ginLoadRequest\x12&\n\x04name\x18\x01 \x01(\x0b\x32\x18.branchgraph.v1.LoadName\x12\x0f\n\x07message\x18\x02 \x01(\t\x12\x0c\n\x04\x61new\x18\x03 \x01(\x08\"\x84\x01\n\x08LoadRows\x12(\n\x08\x65ntities\x18\x01 \x03(\x0b\x32\x16.branchgraph.v1.Entity\x12&\n\x08outgoing\x18\x02 \x03(\x0b\x32\x14.branchgraph.v1.Link\x12&\n\x08incoming\x18\x03 \x03(\x0b\x32\x14.branchgraph.v1.Link\"F\n\x0e\x41\x64\x64RowsRequest\x12&\n\x04name\x18\x01 \x01(\x0b\x32\x18.branchgraph.v1.LoadName\x12\x0c\n\x04rows\x18\x02 \x01(\x0c\"g\n\x0e\x45ndLoadRequest\x12&\n\x04name\x18\x01 \x01(\x0b\x32\x18.branchgraph.v1.LoadName\x12\x10\n\x08\x65ntities\x18\x02 \x01(\x03\x12\r\n\x05links\x18\x03 \x01(\x03\x12\x0c\n\x04undo\x18\x04 \x01(\x08\"\xef\x01\n\tLoadState\x12.\n\x05phase\x18\x01 \x01(\x0e\x32\x1f.branchgraph.v1.LoadState.Phase\x12\r\n\x05stamp\x18\x02 \x01(\x03\x12,\n\x07refusal\x18\x03 \x01(\x0b\x32\x1b.branchgraph.v1.LoadRefusal\"u\n\x05Phase\x12\x0b\n\x07OPENING\x10\x00\x12\x08\n\x04OPEN\x10\x01\x12\x0c\n\x08\x43HECKING\x10\x02\x12\x0e\n\nCOMMITTING\x10\x03\x12\r\n\tCOMMITTED\x10\x04\x12\x0b\n\x07UNDOING\x10\x05\x12\n\n\x06UNDONE\x10\x06\x12\x0f\n\x0bUNSUPPORTED\x10\x07\"\xb5\x01\n\x0bLoadRefusal\x12\x0f\n\x07message\x18\x01 \x01(\t\x12\x15\n\rbranch_in_use\x18\x02 \x01(\x08\x12\x13\n\x0bmissing_ids\x18\x03 \x03(\t\x12\x13\n\x0brepeated_id\x18\x04 \x01(\t\x12+\n\rrepeated_link\x18\x05 \x01(\x0b\x32\x14.branchgraph.v1.Link\x12\x12\n\nmiscounted\x18\x06 \x01(\x08\x12\x13\n\x0binterrupted\x18\x07 \x01(\x08\x32\xec\x01\n\x05Loads\x12M\n\tBeginLoad\x12 .branchgraph.v1.BeginLoadRequest\x1a\x19.branchgraph.v1.LoadState\"\x03\x90\x02\x02\x12I\n\x07\x41\x64\x64Rows\x12\x1e.branchgraph.v1.AddRowsRequest\x1a\x19.branchgraph.v1.LoadState\"\x03\x90\x02\x02\x12I\n\x07\x45ndLoad\x12\x1e.branchgraph.v1.EndLoadRequest\x1a\x19.branchgraph.v1.LoadState\"\x03\x90\x02\x02\x42#\n\x13org.branchgraph.apiB\nLoadsProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1a\x62ranchgraph/v1/loads.proto\x12\x0e\x62ranchgraph.v1\x1a\x1a\x62ranchgraph/v1/graph.proto\"6\n\x08LoadName\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\x0b\n\x03job\x18\x02 \x01(\t\x12\r\n\x05stamp\x18\x03 \x01(\x03\"n\n\x10\x42\x65ginLoadRequest\x12&\n\x04name\x18\x01 \x01(\x0b\x32\x18.branchgraph.v1.LoadName\x12\x0f\n\x07message\x18\x02 \x01(\t\x12\x0c\n\x04\x61new\x18\x03 \x01(\x08\x12\x13\n\x0bshort_lease\x18\x04 \x01(\x08\"\x84\x01\n\x08LoadRows\x12(\n\x08\x65ntities\x18\x01 \x03(\x0b\x32\x16.branchgraph.v1.Entity\x12&\n\x08outgoing\x18\x02 \x03(\x0b\x32\x14.branchgraph.v1.Link\x12&\n\x08incoming\x18\x03 \x03(\x0b\x32\x14.branchgraph.v1.Link\"F\n\x0e\x41\x64\x64RowsRequest\x12&\n\x04name\x18\x01 \x01(\x0b\x32\x18.branchgraph.v1.LoadName\x12\x0c\n\x04rows\x18\x02 \x01(\x0c\"g\n\x0e\x45ndLoadRequest\x12&\n\x04name\x18\x01 \x01(\x0b\x32\x18.branchgraph.v1.LoadName\x12\x10\n\x08\x65ntities\x18\x02 \x01(\x03\x12\r\n\x05links\x18\x03 \x01(\x03\x12\x0c\n\x04undo\x18\x04 \x01(\x08\"\xef\x01\n\tLoadState\x12.\n\x05phase\x18\x01 \x01(\x0e\x32\x1f.branchgraph.v1.LoadState.Phase\x12\r\n\x05stamp\x18\x02 \x01(\x03\x12,\n\x07refusal\x18\x03 \x01(\x0b\x32\x1b.branchgraph.v1.LoadRefusal\"u\n\x05Phase\x12\x0b\n\x07OPENING\x10\x00\x12\x08\n\x04OPEN\x10\x01\x12\x0c\n\x08\x43HECKING\x10\x02\x12\x0e\n\nCOMMITTING\x10\x03\x12\r\n\tCOMMITTED\x10\x04\x12\x0b\n\x07UNDOING\x10\x05\x12\n\n\x06UNDONE\x10\x06\x12\x0f\n\x0bUNSUPPORTED\x10\x07\"\xdb\x01\n\x0bLoadRefusal\x12\x0f\n\x07message\x18\x01 \x01(\t\x12\x15\n\rbranch_in_use\x18\x02 \x01(\x08\x12\x13\n\x0bmissing_ids\x18\x03 \x03(\t\x12\x13\n\x0brepeated_id\x18\x04 \x01(\t\x12+\n\rrepeated_link\x18\x05 \x01(\x0b\x32\x14.branchgraph.v1.Link\x12\x12\n\nmiscounted\x18\x06 \x01(\x08\x12\x13\n\x0binterrupted\x18\x07 \x01(\x08\x12\x10\n\x08given_up\x18\x08 \x01(\x08\x12\x12\n\nover_quota\x18\t \x01(\x08\x32\xec\x01\n\x05Loads\x12M\n\tBeginLoad\x12 .branchgraph.v1.BeginLoadRequest\x1a\x19.branchgraph.v1.LoadState\"\x03\x90\x02\x02\x12I\n\x07\x41\x64\x64Rows\x12\x1e.branchgraph.v1.AddRowsRequest\x1a\x19.branchgraph.v1.LoadState\"\x03\x90\x02\x02\x12I\n\x07\x45ndLoad\x12\x1e.branchgraph.v1.EndLoadRequest\x1a\x19.branchgraph.v1.LoadState\"\x03\x90\x02\x02\x42#\n\x13org.branchgraph.apiB\nLoadsProtoP\x01\x62\x06proto3')
 
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, globals())
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'branchgraph.v1.loads_pb2', globals())
@@ -29,21 +29,21 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   _LOADS.methods_by_name['EndLoad']._options = None
   _LOADS.methods_by_name['EndLoad']._serialized_options = b'\220\002\002'
   _LOADNAME._serialized_start=74
-  _LOADNAME._serialized_end=113
-  _BEGINLOADREQUEST._serialized_start=115
-  _BEGINLOADREQUEST._serialized_end=204
-  _LOADROWS._serialized_start=207
-  _LOADROWS._serialized_end=339
-  _ADDROWSREQUEST._serialized_start=341
-  _ADDROWSREQUEST._serialized_end=411
-  _ENDLOADREQUEST._serialized_start=413
-  _ENDLOADREQUEST._serialized_end=516
-  _LOADSTATE._serialized_start=519
-  _LOADSTATE._serialized_end=758
-  _LOADSTATE_PHASE._serialized_start=641
-  _LOADSTATE_PHASE._serialized_end=758
-  _LOADREFUSAL._serialized_start=761
-  _LOADREFUSAL._serialized_end=942
-  _LOADS._serialized_start=945
-  _LOADS._serialized_end=1181
+  _LOADNAME._serialized_end=128
+  _BEGINLOADREQUEST._serialized_start=130
+  _BEGINLOADREQUEST._serialized_end=240
+  _LOADROWS._serialized_start=243
+  _LOADROWS._serialized_end=375
+  _ADDROWSREQUEST._serialized_start=377
+  _ADDROWSREQUEST._serialized_end=447
+  _ENDLOADREQUEST._serialized_start=449
+  _ENDLOADREQUEST._serialized_end=552
+  _LOADSTATE._serialized_start=555
+  _LOADSTATE._serialized_end=794
+  _LOADSTATE_PHASE._serialized_start=677
+  _LOADSTATE_PHASE._serialized_end=794
+  _LOADREFUSAL._serialized_start=797
+  _LOADREFUSAL._serialized_end=1016
+  _LOADS._serialized_start=1019
+  _LOADS._serialized_end=1255
 # @@protoc_insertion_point(module_scope)

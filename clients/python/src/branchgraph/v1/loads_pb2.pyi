@@ -16,14 +16,16 @@ class AddRowsRequest(_message.Message):
     def __init__(self, name: _Optional[_Union[LoadName, _Mapping]] = ..., rows: _Optional[bytes] = ...) -> None: ...
 
 class BeginLoadRequest(_message.Message):
-    __slots__ = ["anew", "message", "name"]
+    __slots__ = ["anew", "message", "name", "short_lease"]
     ANEW_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
+    SHORT_LEASE_FIELD_NUMBER: _ClassVar[int]
     anew: bool
     message: str
     name: LoadName
-    def __init__(self, name: _Optional[_Union[LoadName, _Mapping]] = ..., message: _Optional[str] = ..., anew: bool = ...) -> None: ...
+    short_lease: bool
+    def __init__(self, name: _Optional[_Union[LoadName, _Mapping]] = ..., message: _Optional[str] = ..., anew: bool = ..., short_lease: bool = ...) -> None: ...
 
 class EndLoadRequest(_message.Message):
     __slots__ = ["entities", "links", "name", "undo"]
@@ -38,30 +40,36 @@ class EndLoadRequest(_message.Message):
     def __init__(self, name: _Optional[_Union[LoadName, _Mapping]] = ..., entities: _Optional[int] = ..., links: _Optional[int] = ..., undo: bool = ...) -> None: ...
 
 class LoadName(_message.Message):
-    __slots__ = ["branch", "job"]
+    __slots__ = ["branch", "job", "stamp"]
     BRANCH_FIELD_NUMBER: _ClassVar[int]
     JOB_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
     branch: str
     job: str
-    def __init__(self, branch: _Optional[str] = ..., job: _Optional[str] = ...) -> None: ...
+    stamp: int
+    def __init__(self, branch: _Optional[str] = ..., job: _Optional[str] = ..., stamp: _Optional[int] = ...) -> None: ...
 
 class LoadRefusal(_message.Message):
-    __slots__ = ["branch_in_use", "interrupted", "message", "miscounted", "missing_ids", "repeated_id", "repeated_link"]
+    __slots__ = ["branch_in_use", "given_up", "interrupted", "message", "miscounted", "missing_ids", "over_quota", "repeated_id", "repeated_link"]
     BRANCH_IN_USE_FIELD_NUMBER: _ClassVar[int]
+    GIVEN_UP_FIELD_NUMBER: _ClassVar[int]
     INTERRUPTED_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     MISCOUNTED_FIELD_NUMBER: _ClassVar[int]
     MISSING_IDS_FIELD_NUMBER: _ClassVar[int]
+    OVER_QUOTA_FIELD_NUMBER: _ClassVar[int]
     REPEATED_ID_FIELD_NUMBER: _ClassVar[int]
     REPEATED_LINK_FIELD_NUMBER: _ClassVar[int]
     branch_in_use: bool
+    given_up: bool
     interrupted: bool
     message: str
     miscounted: bool
     missing_ids: _containers.RepeatedScalarFieldContainer[str]
+    over_quota: bool
     repeated_id: str
     repeated_link: _graph_pb2.Link
-    def __init__(self, message: _Optional[str] = ..., branch_in_use: bool = ..., missing_ids: _Optional[_Iterable[str]] = ..., repeated_id: _Optional[str] = ..., repeated_link: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., miscounted: bool = ..., interrupted: bool = ...) -> None: ...
+    def __init__(self, message: _Optional[str] = ..., branch_in_use: bool = ..., missing_ids: _Optional[_Iterable[str]] = ..., repeated_id: _Optional[str] = ..., repeated_link: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., miscounted: bool = ..., interrupted: bool = ..., given_up: bool = ..., over_quota: bool = ...) -> None: ...
 
 class LoadRows(_message.Message):
     __slots__ = ["entities", "incoming", "outgoing"]

@@ -2,6 +2,7 @@ package org.branchgraph.client;
 
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
+import org.branchgraph.api.LoadRefusal;
 import org.branchgraph.api.LoadState;
 import org.branchgraph.pump.BulkLoad;
 import org.branchgraph.pump.Remote;
@@ -28,6 +29,17 @@ public final class BulkLoads {
           }
         };
     return new BulkLoad(cluster, branch.ref(), job);
+  }
+
+  /** The error for a load that has been undone. */
+  public static BranchgraphException failure(LoadRefusal refusal) {
+    String message = "the load was undone and has left nothing, since " + refusal.getMessage();
+    if (refusal.getOverQuota()) {
+      return new QuotaExceededException(message);
+    }
+    return refusal.getInterrupted() || refusal.getBranchInUse()
+        ? new UnavailableException(message + "; run the import again")
+        : new InvalidArgumentException(message);
   }
 
   /** Undoes the load that holds the branch, whoever began it. False if none is left to undo. */

@@ -2,6 +2,7 @@ package org.branchgraph.pump;
 
 import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -10,35 +11,63 @@ import org.branchgraph.api.AddRowsRequest;
 import org.branchgraph.api.BeginLoadRequest;
 import org.branchgraph.api.EndLoadRequest;
 import org.branchgraph.api.LoadName;
+import org.branchgraph.api.LoadRefusal;
 import org.branchgraph.api.LoadState;
 import org.branchgraph.api.LoadState.Phase;
 import org.branchgraph.api.LoadsGrpc;
 
 /**
  * One load of an empty branch by files, which appears at one stamp or not at all. Any number of
- * processes may take part under the same job, and each step may be repeated.
+ * processes may take part under the same job, and each step may be repeated. Once it has learned an
+ * attempt's stamp, it takes no other attempt's answer for its own.
  */
 public final class BulkLoad {
+  /** For calls that the load's lease makes up for if they fail. */
+  private static final Duration BRIEFLY = Duration.ofSeconds(10);
+
   private final Remote cluster;
-  private final LoadName name;
+  private final Remote impatient;
+  private volatile LoadName name;
 
   public BulkLoad(Remote cluster, String branch, String job) {
     this.cluster = new PatientRemote(cluster);
+    impatient =
+        new Remote() {
+          @Override
+          public <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+            return cluster.call(method, request, BRIEFLY);
+          }
+        };
     name = LoadName.newBuilder().setBranch(branch).setJob(job).build();
   }
 
   /** Returns OPEN, UNSUPPORTED, or how the load has ended. */
   public LoadState begin(String message) {
-    return await(
-        LoadsGrpc.getBeginLoadMethod(),
-        BeginLoadRequest.newBuilder().setName(name).setMessage(message).build());
+    var request = BeginLoadRequest.newBuilder().setName(name).setMessage(message);
+    LoadState state = await(cluster, LoadsGrpc.getBeginLoadMethod(), request.build());
+    follow(state.getStamp());
+    return state;
   }
 
-  /** As {@link #begin}, but starts over if the job was undone. Only for a sole sender. */
+  /** As {@link #begin}, for the attempt that has this stamp. It never begins another. */
+  public LoadState rejoin(long stamp) {
+    follow(stamp);
+    return begin("");
+  }
+
+  /** As {@link #begin}, but starts over if the job has ended. Only for a sole sender. */
   public LoadState beginAnew(String message) {
-    var request = BeginLoadRequest.newBuilder().setName(name).setMessage(message).setAnew(true);
-    cluster.call(LoadsGrpc.getBeginLoadMethod(), request.build());
-    return begin(message);
+    return beginAnew(BeginLoadRequest.newBuilder().setMessage(message));
+  }
+
+  LoadState beginAnew(BeginLoadRequest.Builder request) {
+    follow(0);
+    cluster.call(LoadsGrpc.getBeginLoadMethod(), request.setName(name).setAnew(true).build());
+    return begin(request.getMessage());
+  }
+
+  private void follow(long stamp) {
+    name = name.toBuilder().setStamp(stamp).build();
   }
 
   /**
@@ -63,7 +92,7 @@ public final class BulkLoad {
           for (ByteString run = runs.take(); !run.isEmpty(); run = runs.take()) {
             boolean stored = false;
             try {
-              stored = !stopped.get() && add(run).getPhase() == Phase.OPEN;
+              stored = !stopped.get() && add(cluster, run).getPhase() == Phase.OPEN;
             } finally {
               stopped.compareAndSet(false, !stored);
             }
@@ -76,36 +105,54 @@ public final class BulkLoad {
     return stopped.get() ? begin("") : LoadState.newBuilder().setPhase(Phase.OPEN).build();
   }
 
-  /** A load that hears nothing for 30 minutes is undone. */
+  /** Renews the load's lease. */
   public void keepOpen() {
-    add(ByteString.EMPTY);
+    add(impatient, ByteString.EMPTY);
   }
 
-  private LoadState add(ByteString rows) {
-    return cluster.call(
-        LoadsGrpc.getAddRowsMethod(),
-        AddRowsRequest.newBuilder().setName(name).setRows(rows).build());
+  private LoadState add(Remote via, ByteString rows) {
+    var request = AddRowsRequest.newBuilder().setName(name).setRows(rows);
+    return ofOwnAttempt(via.call(LoadsGrpc.getAddRowsMethod(), request.build()));
   }
 
   /** Call it once all have sent their rows, with the sums of their counts. Returns the ending. */
   public LoadState commit(long entities, long links) {
-    return end(EndLoadRequest.newBuilder().setEntities(entities).setLinks(links));
+    return end(cluster, EndLoadRequest.newBuilder().setEntities(entities).setLinks(links));
   }
 
   /** Returns the ending, which may be a commit after all. */
   public LoadState undo() {
-    return end(EndLoadRequest.newBuilder().setUndo(true));
+    return end(cluster, EndLoadRequest.newBuilder().setUndo(true));
   }
 
-  private LoadState end(EndLoadRequest.Builder request) {
-    return await(LoadsGrpc.getEndLoadMethod(), request.setName(name).build());
+  /** The same for a sender that has waited for the cluster already. */
+  LoadState undoPromptly() {
+    return end(impatient, EndLoadRequest.newBuilder().setUndo(true));
+  }
+
+  private LoadState end(Remote via, EndLoadRequest.Builder request) {
+    return await(via, LoadsGrpc.getEndLoadMethod(), request.setName(name).build());
+  }
+
+  /** A node of 0.6.0 answers for the job's last attempt, whichever is named. */
+  private LoadState ofOwnAttempt(LoadState state) {
+    long stamp = name.getStamp();
+    if (stamp == 0 || stamp == state.getStamp()) {
+      return state;
+    }
+    var refusal = LoadRefusal.newBuilder().setMessage("it was given up for another load");
+    return LoadState.newBuilder()
+        .setPhase(Phase.UNDONE)
+        .setStamp(stamp)
+        .setRefusal(refusal.setInterrupted(true).setGivenUp(true))
+        .build();
   }
 
   /** A node waits a while before it answers that the load is between two phases. */
-  private <Q> LoadState await(MethodDescriptor<Q, LoadState> method, Q request) {
+  private <Q> LoadState await(Remote via, MethodDescriptor<Q, LoadState> method, Q request) {
     List<Phase> passing = List.of(Phase.OPENING, Phase.CHECKING, Phase.COMMITTING, Phase.UNDOING);
     while (true) {
-      LoadState state = cluster.call(method, request);
+      LoadState state = ofOwnAttempt(via.call(method, request));
       if (!passing.contains(state.getPhase())) {
         return state;
       }

@@ -1,16 +1,25 @@
 package org.branchgraph.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.client.Isolation.STRONG;
 import static org.branchgraph.client.Isolation.WEAK;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.branchgraph.api.Chunks;
 import org.branchgraph.api.LogRequest;
+import org.branchgraph.client.Branch;
 import org.branchgraph.client.BulkLoads;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +70,124 @@ class ImportByFilesTest extends Imports {
     assertThat(said).contains("loading anew").doesNotContain("committing the rows");
     assertThat(branch.digest().entities()).isEqualTo(5);
     assertThat(branch.digest().links()).isEqualTo(2);
+  }
+
+  @Test
+  void importThatIsResetAndRunAgainWritesItsRowsAgain() {
+    Object[] command = {"import --no-attach --entities", reaches(BulkLoads.ROWS_MIN)};
+    Map<String, Long> tags = new HashMap<>();
+    documentOf(runWith(atSending(() -> tags.putAll(branch.tags())), command));
+    // As if it had been killed between its load and its end.
+    Map.Entry<String, Long> tag = Iterables.getOnlyElement(tags.entrySet());
+    branch.tag(tag.getKey(), tag.getValue());
+    branch.reset(tag.getValue());
+
+    succeed(command);
+
+    assertThat(branch.digest().entities()).isEqualTo(BulkLoads.ROWS_MIN + 1);
+  }
+
+  @Test
+  void importWhoseLoadIsAbandonedFailsAndLeavesNothing() {
+    Cli abandoned =
+        runWith(
+            atSending(() -> BulkLoads.abandon(branch)),
+            "import --entities",
+            reaches(BulkLoads.ROWS_MIN));
+
+    assertThat(abandoned.exitCode()).isNotZero();
+    assertThat(abandoned.out() + abandoned.err()).contains("given up");
+    assertThat(branch.digest().entities()).isOne();
+    assertThat(branch.tags()).isEmpty();
+  }
+
+  @Test
+  void importThatFailsFreesTheBranch() {
+    runWith(ImportByFilesTest::stopAtSending, "import --entities", reaches(BulkLoads.ROWS_MIN));
+
+    assertThat(branch.tags()).isEmpty();
+    assertThat(branch.fork(branch.name() + "-fork").digest().entities()).isOne();
+  }
+
+  @Test
+  void riverAppearsWithItsLinksAlsoIfItReplacesAll() {
+    Path river =
+        file(lines("id,to\n", REACHES, i -> "r%s,%s\n".formatted(i, i == 0 ? "" : "r" + i / 2)));
+    succeed(
+        "import --replace-all --no-attach --source-column id --entities", river, "--links", river);
+
+    assertThat(branch.log(LogRequest.newBuilder().setSince(branch.forkedAt()).build())).hasSize(1);
+    assertThat(branch.digest().links()).isEqualTo(REACHES - 1);
+  }
+
+  @Test
+  void rowOfAChunkWithoutItsContentIsRefusedWithItsLine() {
+    String chunk = Chunks.id("file", ByteString.copyFromUtf8("elevations"));
+
+    Cli refused = run("import --entities", file("id\na\n" + chunk + "\n"));
+
+    assertThat(refused.out() + refused.err()).containsPattern("csv.{1,8}3.*chunk");
+    assertThat(branch.digest().entities()).isOne();
+  }
+
+  @Test
+  void partsSendTheirRowsAgainAfterTheirLoadAndAnotherWereGivenUp() {
+    runUntilOneHasSent();
+    BulkLoads.abandon(branch);
+    BulkLoads.into(branch, "another").beginAnew("");
+    BulkLoads.abandon(branch);
+
+    Cli last = runInTurnUntilOneEnds();
+
+    assertThat(last.exitCode()).as(last.out()).isZero();
+    assertThat(branch.digest().entities()).isEqualTo(5);
+  }
+
+  @Test
+  void partThatMissedTheEndOfItsLoadNoticesAReset() {
+    succeed(part("1/1"));
+    Branch ledger = branch.database().branch("import-in-parts-" + branch.id());
+    // As if it had been killed when its load appeared.
+    ledger.run(
+        STRONG,
+        tx -> {
+          Stream.of("committed", "has entities", "loaded/part/1").forEach(tx::delete);
+          return true;
+        });
+    branch.reset(branch.forkedAt());
+
+    Cli last = run(part("1/1"));
+
+    assertThat(last.exitCode()).isNotZero();
+    assertThat(last.out() + last.err()).contains("is gone");
+  }
+
+  private void runUntilOneHasSent() {
+    for (int turn = 0; !untilItWaits(partAt(turn)).err().contains("links sent"); turn++) {
+      assertThat(turn).isLessThan(10);
+    }
+  }
+
+  private Cli runInTurnUntilOneEnds() {
+    for (int turn = 0; ; turn++) {
+      Cli last = untilItWaits(partAt(turn));
+      if (!last.err().contains("waiting for")) {
+        return last;
+      }
+      assertThat(turn).isLessThan(30);
+    }
+  }
+
+  private Object[] partAt(int turn) {
+    return part(turn % 2 + 1 + "/2");
+  }
+
+  private static Consumer<String> atSending(Runnable action) {
+    return line -> {
+      if (line.contains("loading by files")) {
+        action.run();
+      }
+    };
   }
 
   private Object[] part(String share) {

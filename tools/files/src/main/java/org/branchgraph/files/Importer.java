@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.branchgraph.client.Branch;
+import org.branchgraph.client.BranchgraphException;
 import org.branchgraph.client.BulkLoads;
 import org.branchgraph.client.ConflictException;
 import org.branchgraph.client.DeniedException;
@@ -107,9 +108,7 @@ public final class Importer {
         progress.note("the branch has the tag %s until this import is finished".formatted(tag));
       }
       boolean isLoaded =
-          plan.creations() >= BulkLoads.ROWS_MIN
-              && Ledger.isEmpty(branch)
-              && new PlanWriter(plan, commits, progress).load(scratch);
+          plan.creations() >= BulkLoads.ROWS_MIN && Ledger.isEmpty(branch) && load(plan, scratch);
       write(plan, isLoaded);
       if (tagged) {
         untag(tag);
@@ -142,6 +141,21 @@ public final class Importer {
     // A client's weak reads see its own commits, but not its loads.
     try (Workspace later = isLoaded ? new Workspace(branch) : null) {
       return new Attacher(later == null ? workspace : later, commits, progress).attach(plan);
+    }
+  }
+
+  private boolean load(Plan plan, Scratch scratch) {
+    try {
+      return new PlanWriter(plan, commits, progress).load(scratch);
+    } catch (ConflictException | NotFoundException toBePlannedAgain) {
+      throw toBePlannedAgain;
+    } catch (RuntimeException failure) {
+      try {
+        commits.endIfUnwritten(branch::deleteTag);
+      } catch (BranchgraphException tagStays) {
+        failure.addSuppressed(tagStays);
+      }
+      throw failure;
     }
   }
 

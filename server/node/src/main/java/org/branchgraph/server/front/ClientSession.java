@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.function.LongSupplier;
 import org.branchgraph.api.Requests;
+import org.branchgraph.core.net.ObjectCount;
 import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;

@@ -10,6 +10,7 @@ import io.grpc.health.v1.HealthGrpc;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.branchgraph.core.net.ObjectCount;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.HeapBudget;
@@ -22,7 +23,7 @@ final class Intake extends ServerStreamTracer.Factory {
   /** A message is there as bytes and in its parsed form at once. */
   static final int COPIES = 2;
 
-  static final int BYTES_PER_OBJECT = 48;
+  static final int BYTES_PER_OBJECT = ObjectCount.BYTES_EACH;
 
   /** Anyone may ask for the health, and names at most a service. */
   private static final int HEALTH_BYTES_MAX = 1024;

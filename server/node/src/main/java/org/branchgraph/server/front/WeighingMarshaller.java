@@ -15,6 +15,8 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.function.Function;
+import org.branchgraph.core.net.ObjectCount;
+import org.branchgraph.core.net.Protos;
 
 /**
  * Takes a request from gRPC only if its call's {@link Intake.Share} has room for it in parsed form.
@@ -45,7 +47,7 @@ final class WeighingMarshaller<Q> implements Marshaller<Q> {
 
   private static Message parseAs(Message prototype, byte[] bytes) {
     CodedInputStream in = CodedInputStream.newInstance(bytes);
-    in.setRecursionLimit(ObjectCount.DEPTH_MAX);
+    in.setRecursionLimit(Protos.CLIENTS_DEPTH_MAX);
     try {
       Message message = prototype.getParserForType().parseFrom(in);
       in.checkLastTagWas(0);

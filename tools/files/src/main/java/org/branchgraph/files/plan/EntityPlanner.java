@@ -171,8 +171,9 @@ final class EntityPlanner {
     plan.entities.increment();
     plan.listedRows.addEntity(row.id());
     var change = new EntityWrite(old, row, sheets, options);
-    if (!subject.rows.isEmpty()) {
-      change.refusal().ifPresent(cause -> plan.refusals.offer(subject.rows.getLast(), cause));
+    Fact at = subject.rows.isEmpty() ? subject.firstMention : subject.rows.getLast();
+    if (at != null && (old == null || !subject.rows.isEmpty())) {
+      change.refusal().ifPresent(cause -> plan.refusals.offer(at, cause));
     }
     if (old != null) {
       subject.rows.forEach(

@@ -48,7 +48,9 @@ public final class EntityWrite {
         stored == null || copiesRoot
             ? Optional.empty()
             : RowRules.retyping(row, stored.type(), "on the branch", options);
-    return retyping.or(() -> RowRules.tooLarge(stored == null ? Map.of() : stored.props(), props));
+    return retyping
+        .or(() -> RowRules.tooLarge(stored == null ? Map.of() : stored.props(), props))
+        .or(() -> RowRules.falseChunk(row, stored == null));
   }
 
   /** An entity that is not kept is written in any case, which saves it from a sweep. */

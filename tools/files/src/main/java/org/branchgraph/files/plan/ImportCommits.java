@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.branchgraph.api.CommitInfo;
 import org.branchgraph.api.ImportMarks;
 import org.branchgraph.api.LoadState;
@@ -25,7 +26,9 @@ import org.branchgraph.files.Retry;
 import org.branchgraph.files.parts.PartLoad;
 import org.branchgraph.files.read.InputFile;
 import org.branchgraph.pump.BulkLoad;
+import org.branchgraph.pump.LoadAttempts;
 import org.branchgraph.pump.LoadSpool;
+import org.branchgraph.pump.SoleSender;
 import org.branchgraph.pump.Workers;
 
 /**
@@ -44,6 +47,7 @@ public final class ImportCommits {
   private final boolean replacesAll;
   private final AtomicLong last = new AtomicLong();
   private long began;
+  private boolean mayHaveLoaded;
 
   public ImportCommits(Branch branch, ImportOptions options) throws IOException {
     Hasher files = Hashing.farmHashFingerprint64().newHasher();
@@ -85,25 +89,32 @@ public final class ImportCommits {
         this::note);
   }
 
-  /** Writes the rows as one commit. False, with nothing written, if the branch must get commits. */
+  /**
+   * Writes the rows as one commit, or throws. False, with no row sent, if the branch must get
+   * commits.
+   */
   boolean load(LoadSpool rows, Progress progress) {
     marked();
     BulkLoad load = bulkLoad();
-    LoadState state;
+    Supplier<LoadState> sending =
+        () -> {
+          progress.note("loading by files; the branch takes no commits until that has ended");
+          progress.begin("bytes sent", rows.bytes());
+          return load.send(rows, Workers.threads(PartLoad.CALLS_AT_ONCE), progress::add);
+        };
+    var sender = new SoleSender(load, rows, markedMessage(), sending);
     try {
-      state = load.beginAnew(markedMessage());
+      LoadAttempts.Ending ending = LoadAttempts.run(sender, progress::note);
+      return switch (ending.outcome()) {
+        case COMMITTED -> note(ending.state().getStamp());
+        case DECLINED -> false;
+        case UNDONE -> throw BulkLoads.failure(ending.state().getRefusal());
+      };
     } catch (AlreadyExistsException anotherImportLoads) {
-      return false;
+      throw new ConflictException(anotherImportLoads.getMessage());
+    } finally {
+      mayHaveLoaded |= sender.isInDoubt();
     }
-    if (state.getPhase() == LoadState.Phase.OPEN) {
-      progress.note("loading by files; the branch takes no commits until that has ended");
-      progress.begin("bytes sent", rows.bytes());
-      state = load.send(rows, Workers.threads(PartLoad.CALLS_AT_ONCE), progress::add);
-    }
-    if (state.getPhase() == LoadState.Phase.OPEN) {
-      state = load.commit(rows.entities(), rows.links());
-    }
-    return state.getPhase() == LoadState.Phase.COMMITTED && note(state.getStamp());
   }
 
   /** The load of an interrupted run keeps the branch from being read. */
@@ -133,9 +144,9 @@ public final class ImportCommits {
     return range;
   }
 
-  /** Leaves no tag behind for an import whose first commits were all refused. */
+  /** Leaves no tag behind for an import whose load, or whose first commits, were all refused. */
   public void endIfUnwritten(Consumer<String> untag) {
-    if (!isResumed && began().isPresent() && last.get() == 0) {
+    if (!isResumed && began().isPresent() && last.get() == 0 && !mayHaveLoaded) {
       untag.accept(tag);
     }
   }

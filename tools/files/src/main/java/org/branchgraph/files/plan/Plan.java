@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import org.branchgraph.api.Edit;
 import org.branchgraph.client.Link;
@@ -65,6 +66,9 @@ public final class Plan {
   public final LongAdder removed = new LongAdder();
   public final LongAdder deleted = new LongAdder();
 
+  /** Whether the branch has none of the files' entities, or nothing but root. */
+  private final boolean isFirstImport;
+
   final Earliest refusals = new Earliest();
   final Earliest missing = new Earliest();
 
@@ -120,6 +124,8 @@ public final class Plan {
     }
     progress.begin("entities compared with the branch", 0);
     staging.byId.forEachRange(facts -> new EntityPlanner(this, graph, progress).run(facts));
+    isFirstImport =
+        existingEntities.sum() == 0 || (existingEntities.sum() == 1 && hasOnlyRoot(graph));
     joinedEnds.check(ids, graph, refusals);
     refusals.ifAny(this::refuse);
     if (staging.options.missing == ImportOptions.Missing.REFUSE) {
@@ -154,6 +160,17 @@ public final class Plan {
                     .formatted(link, Progress.number(shared.count()))));
   }
 
+  private static boolean hasOnlyRoot(Graph graph) {
+    var onlyRoot = new AtomicBoolean(true);
+    graph.scan(
+        null,
+        entity -> {
+          onlyRoot.set(entity.id().equals(Graph.ROOT));
+          return onlyRoot.get();
+        });
+    return onlyRoot.get();
+  }
+
   /**
    * In the order in which they are to be written. No link goes before its successor is there, and
    * no entity before its links.
@@ -173,7 +190,7 @@ public final class Plan {
 
   /** Plans edits to a link of a row. A first import has no reach to keep consistent. */
   void addForRow(Fact row, Link link, Sorter otherwise, Edit... edits) {
-    if (staging.sheet(row).isRiver() && existingEntities.sum() > 0) {
+    if (staging.sheet(row).isRiver() && !isFirstImport) {
       reachChanges.add(Fact.ofReach(staging.reachOf(row, link), edits));
     } else {
       otherwise.add(Fact.of(Fact.place(link), edits));

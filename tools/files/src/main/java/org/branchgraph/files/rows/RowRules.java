@@ -4,6 +4,7 @@ import static org.branchgraph.files.values.BadValue.quote;
 
 import java.util.Map;
 import java.util.Optional;
+import org.branchgraph.api.Chunks;
 import org.branchgraph.api.Prop;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
@@ -38,6 +39,17 @@ public final class RowRules {
         : Optional.of(
             "%s has the type %s %s, and this row gives it the type %s; pass --retype if it is the same thing, or else give the rows other ids"
                 .formatted(quote(row.id()), quote(before), where, quote(row.type())));
+  }
+
+  /** A node would refuse it midway. A row without content leaves that of a stored chunk alone. */
+  public static Optional<String> falseChunk(Entity row, boolean isNew) {
+    return Chunks.isChunk(row.id())
+            && (isNew || !row.content().isEmpty())
+            && !Chunks.names(row.id(), row.content())
+        ? Optional.of(
+            "%s is a chunk of a file or array, and this row lacks the content that its id names; leave chunks out, or take them unchanged from an export"
+                .formatted(quote(row.id())))
+        : Optional.empty();
   }
 
   public static Optional<String> tooManyOrigins(Link link) {

@@ -47,6 +47,7 @@ final class ExistencePrecheck implements Watches.Watcher, AutoCloseable {
   private final Long2LongOpenHashMap grown = new Long2LongOpenHashMap();
 
   private List<Long> stages = List.of();
+  private int restores;
   private boolean isWhole;
 
   ExistencePrecheck(
@@ -63,10 +64,11 @@ final class ExistencePrecheck implements Watches.Watcher, AutoCloseable {
   /** Looks up what is not known. It gives way, so there may be more of that afterwards. */
   void catchUp() {
     for (int round = 0; round < ROUNDS_MAX && !isUpToDate(); round++) {
-      boolean all = !isWhole || hasMissedAStage();
+      boolean all = !isWhole || hasMissedChanges();
       LongSet stale = written;
       written = new LongOpenHashSet();
       stages = watches.committedStages(layer);
+      restores = replica.restores();
       for (int i = 0; i < known.length; i++) {
         long position = positionOf(i);
         if (all || stale.contains(position)) {
@@ -87,7 +89,7 @@ final class ExistencePrecheck implements Watches.Watcher, AutoCloseable {
   Presence of(int check, long room) {
     Presence ahead = known[check];
     long position = positionOf(check);
-    if (ahead == null || hasMissedAStage() || written.contains(position)) {
+    if (ahead == null || hasMissedChanges() || written.contains(position)) {
       return lookUp.apply(checks.get(check));
     }
     long most = LongMath.saturatedAdd(ahead.bodyBytes(), grown.get(position));
@@ -113,11 +115,12 @@ final class ExistencePrecheck implements Watches.Watcher, AutoCloseable {
   }
 
   private boolean isUpToDate() {
-    return isWhole && written.isEmpty() && !hasMissedAStage();
+    return isWhole && written.isEmpty() && !hasMissedChanges();
   }
 
-  private boolean hasMissedAStage() {
-    return !stages.containsAll(watches.committedStages(layer));
+  /** No watcher hears of a stage's commit, or of the end of a load. */
+  private boolean hasMissedChanges() {
+    return restores != replica.restores() || !stages.containsAll(watches.committedStages(layer));
   }
 
   private long positionOf(int check) {

@@ -6,6 +6,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.protobuf.ByteString;
 import java.util.function.UnaryOperator;
 import org.branchgraph.api.AddRowsRequest;
 import org.branchgraph.api.BeginLoadRequest;
@@ -31,9 +32,9 @@ import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.HeapBudget;
-import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.chunk.Retries;
+import org.branchgraph.core.usage.Quotas;
 import org.branchgraph.core.view.Views;
 import org.jspecify.annotations.Nullable;
 
@@ -41,10 +42,6 @@ import org.jspecify.annotations.Nullable;
 public final class LoadApi {
   private static final long POLL_MILLIS = 20;
   private static final long WAIT_MILLIS = 2000;
-  private static final long TOUCH_PERIOD = 60 * Stamps.SECOND;
-
-  /** Short links grow most: each becomes three arrays, and is then framed and sent. */
-  private static final int HEAP_BYTES_PER_BYTE = 8;
 
   private final Catalog catalog;
   private final Clock clock;
@@ -76,6 +73,9 @@ public final class LoadApi {
     LoadName name = request.getName();
     Limits.checkName("job", name.getJob());
     Branch branch = writable(caller, name, deadline);
+    if (name.getStamp() != 0) {
+      return awaitDriver(change(branch, name, deadline, same -> same), deadline);
+    }
     views.requireWhole(branch, Long.MAX_VALUE, deadline);
     clock.requireAgreed();
     LoadJob.Builder fresh =
@@ -84,6 +84,10 @@ public final class LoadApi {
             .setCreatedIn(branch.getCreatedIn())
             .setJob(name.getJob())
             .setAuthor((int) caller.token())
+            .addSenders(LoadRights.senderOf(caller))
+            .setShortLease(
+                request.getShortLease()
+                    && ClusterVersion.isInForce(ClusterVersion.SINCE_0_7_0, catalog.view()))
             .setMessage(Limits.checkMessage(request.getMessage()));
     LoadJob job =
         Retries.update(
@@ -93,41 +97,76 @@ public final class LoadApi {
               LoadJob last = LoadJobs.on(update, branch.getId());
               if (last != null
                   && isNamed(last, branch, name)
-                  && !(request.getAnew() && LoadJobs.phase(last) == Phase.UNDONE)) {
+                  && !(request.getAnew() && LoadJobs.hasEnded(last))) {
                 return last;
               } else if (last != null && !LoadJobs.hasEnded(last)) {
                 throw ALREADY_EXISTS.because(
                     "another import is loading '%s'; wait for its end, or undo it with `branchgraph import --abandon`"
                         .formatted(branch.getName()));
               }
+              Quotas.requireRoom(update.unguarded(), branch.getOwner());
               long now = clock.now();
-              long epoch = Math.max(now, last == null ? 0 : last.getEpoch() + 1);
-              return LoadJobs.put(update, fresh.setEpoch(epoch).setTouchedAt(now));
+              fresh.setEpoch(Math.max(now, last == null ? 0 : last.getEpoch() + 1));
+              fresh.setEarlierCommit(last == null ? 0 : LoadJobs.lastCommit(last));
+              return LoadJobs.put(update, fresh.setTouchedAt(now));
             });
     return awaitDriver(job, deadline);
   }
 
   private LoadState add(Caller caller, AddRowsRequest request, Deadline deadline) {
-    Branch branch = writable(caller, request.getName(), deadline);
+    LoadName name = request.getName();
+    Branch branch = writable(caller, name, deadline);
     views.quotas().requireRoom(branch, deadline);
-    LoadJob job = find(catalog.view(), branch, request.getName());
+    LoadJob job = find(catalog.view(), branch, name);
     if (job == null || LoadJobs.phase(job) != Phase.OPEN) {
-      return requireOpenedBefore(change(branch, request.getName(), deadline, same -> same));
-    } else if (clock.now() - job.getTouchedAt() > TOUCH_PERIOD) {
-      change(branch, request.getName(), deadline, now -> now.setTouchedAt(clock.now()));
+      return requireOpenedBefore(change(branch, name, deadline, same -> same));
+    } else if (LoadLease.isDue(job, clock.now()) || !LoadRights.knows(job, caller)) {
+      change(
+          branch,
+          attemptOf(job, name),
+          deadline,
+          now ->
+              now.getState().getPhase() == Phase.OPEN
+                  ? LoadRights.joinedBy(caller, now).setTouchedAt(clock.now())
+                  : now);
     }
-    try (Account account = heap.open()) {
-      long need = (long) HEAP_BYTES_PER_BYTE * request.getRows().size();
-      account.take(Math.min(need, heap.accountLimit() / 2), deadline);
-      RunEncoder.Run run = router.inBackground(() -> RunEncoder.encode(job, request.getRows()));
-      if (run.refusal() instanceof LoadRefusal refusal) {
-        return undo(branch, request.getName(), refusal.toBuilder(), deadline).getState();
-      }
-      sender.send(job, run.rows(), deadline);
+    try {
+      return store(job, request.getRows(), deadline) instanceof LoadRefusal refusal
+          ? undo(branch, attemptOf(job, name), refusal.toBuilder(), deadline).getState()
+          : job.getState();
     } catch (Failure failure) {
       throw failure.kind() == CONFLICT ? UNAVAILABLE.because(failure.getMessage()) : failure;
     }
-    return job.getState();
+  }
+
+  /** Returns what is wrong with the rows, or null once they are stored. */
+  private @Nullable LoadRefusal store(LoadJob job, ByteString rows, Deadline deadline) {
+    if (rows.isEmpty()) {
+      return null;
+    }
+    try (Account account = heap.open()) {
+      if (!account.tryTake(rows.size())) {
+        throw heap.shortage();
+      }
+      for (RowBatch batch : router.inBackground(() -> RowBatch.cut(rows, heap.heapBytes()))) {
+        account.cover(batch.heapBytes(), deadline);
+        RunEncoder.Run run = router.inBackground(() -> RunEncoder.encode(job, batch.rows()));
+        if (run.refusal() != null) {
+          return run.refusal();
+        }
+        sender.send(job, run.rows(), deadline);
+      }
+      return null;
+    } catch (Failure failure) {
+      if (failure.kind() != INVALID_ARGUMENT) {
+        throw failure;
+      }
+      return LoadJobs.because(failure.getMessage()).build();
+    }
+  }
+
+  private static LoadName attemptOf(LoadJob job, LoadName name) {
+    return name.toBuilder().setStamp(job.getState().getStamp()).build();
   }
 
   /** An answer of OPEN would say that the rows are stored. */
@@ -143,9 +182,8 @@ public final class LoadApi {
     LoadName name =
         request.getUndo() ? orLast(request.getName(), branch, deadline) : request.getName();
     if (request.getUndo()) {
-      return awaitDriver(
-          undo(branch, name, LoadJobs.because("it was given up").setInterrupted(true), deadline),
-          deadline);
+      LoadRefusal.Builder why = LoadJobs.because("it was given up").setGivenUp(true);
+      return awaitDriver(undo(branch, name, why.setInterrupted(true), deadline), deadline);
     }
     LoadJob job =
         Retries.update(
@@ -156,9 +194,11 @@ public final class LoadApi {
               if (LoadJobs.phase(found) != Phase.OPEN) {
                 return found;
               }
+              // A driver of 0.6.0 does not check them when it commits.
               Revoked.guardAgainst(update, caller.token());
               caller.requireWriterOf(Snapshots.branch(update, branch.getId()));
-              LoadJob.Builder checking = LoadJobs.in(Phase.CHECKING, found);
+              LoadJob.Builder checking =
+                  LoadRights.joinedBy(caller, LoadJobs.in(Phase.CHECKING, found));
               return LoadJobs.put(
                   update, checking.setEntities(request.getEntities()).setLinks(request.getLinks()));
             });
@@ -220,11 +260,27 @@ public final class LoadApi {
     return branch;
   }
 
+  /** An attempt that has lost its row to a later one has ended, and that row tells how. */
   private static LoadJob require(CatalogView catalog, Branch branch, LoadName name) {
     if (find(catalog, branch, name) instanceof LoadJob job) {
       return job;
+    } else if (name.getStamp() == 0) {
+      throw NOT_FOUND.because("'" + branch.getName() + "' has no such load");
     }
-    throw NOT_FOUND.because("'" + branch.getName() + "' has no such load");
+    LoadState.Builder ending = LoadState.newBuilder().setStamp(name.getStamp());
+    if (LoadJobs.on(catalog, branch.getId()) instanceof LoadJob later
+        && later.getEarlierCommit() == name.getStamp()) {
+      ending.setPhase(Phase.COMMITTED);
+    } else {
+      // Whoever has begun another load is not to be pushed aside in turn.
+      ending
+          .setPhase(Phase.UNDONE)
+          .setRefusal(
+              LoadJobs.because("it was given up for another load")
+                  .setInterrupted(true)
+                  .setGivenUp(true));
+    }
+    return LoadJob.newBuilder().setState(ending).build();
   }
 
   private static @Nullable LoadJob find(CatalogView catalog, Branch branch, LoadName name) {
@@ -233,6 +289,8 @@ public final class LoadApi {
   }
 
   private static boolean isNamed(LoadJob job, Branch branch, LoadName name) {
-    return job.getCreatedIn() == branch.getCreatedIn() && job.getJob().equals(name.getJob());
+    return job.getCreatedIn() == branch.getCreatedIn()
+        && job.getJob().equals(name.getJob())
+        && (name.getStamp() == 0 || name.getStamp() == job.getState().getStamp());
   }
 }

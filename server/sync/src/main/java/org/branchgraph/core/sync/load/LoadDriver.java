@@ -51,7 +51,6 @@ public final class LoadDriver {
   private static final long STEP_MILLIS = 120_000;
   private static final int SHARDS_AT_ONCE = 512;
   private static final int MISSING_IDS_MAX = 100;
-  private static final long SILENCE_MAX = 30 * 60 * Stamps.SECOND;
 
   /** For so long, a client that comes back learns how its load has ended. */
   private static final long AFTERLIFE = 7 * 24 * 3600 * Stamps.SECOND;
@@ -62,6 +61,7 @@ public final class LoadDriver {
   private final Views views;
   private final Lane lane;
   private final Set<Integer> driven = new HashSet<>();
+  private final LoadLease lease = new LoadLease();
 
   public LoadDriver(Catalog catalog, Clock clock, Router router, Views views) {
     this.catalog = catalog;
@@ -84,6 +84,7 @@ public final class LoadDriver {
   }
 
   private void watch() {
+    lease.noteWatched(clock.now());
     StrayLoads.all(catalog.view()).forEach(stray -> startOnce(stray, () -> endStray(stray)));
     catalog
         .view()
@@ -141,9 +142,11 @@ public final class LoadDriver {
     switch (LoadJobs.phase(job)) {
       case OPENING -> open(job, branch, deadline);
       case OPEN -> {
-        if (silence > SILENCE_MAX) {
-          refuse(
-              job, LoadJobs.because("no rows came for 30 minutes").setInterrupted(true), deadline);
+        // A sender that is shut out can no longer undo its load.
+        if (LoadRights.refusal(catalog.view(), job, branch) instanceof LoadRefusal.Builder why) {
+          refuse(job, why, deadline);
+        } else if (lease.expiry(job) instanceof LoadRefusal.Builder why) {
+          refuse(job, why, deadline);
         }
       }
       case CHECKING -> check(job, deadline);
@@ -275,6 +278,10 @@ public final class LoadDriver {
           if (Objects.equals(job, LoadJobs.on(update, job.getLayer()))
               && LoadJobs.branchOf(update, job) instanceof Branch branch
               && BranchStatus.of(branch).isLive()) {
+            if (LoadRights.refusal(update, job, branch) instanceof LoadRefusal.Builder why) {
+              LoadJobs.put(update, LoadJobs.refused(job, why));
+              return;
+            }
             Attribution.record(update, job.getLayer(), job.getState().getStamp(), job.getAuthor());
             LoadJobs.put(update, LoadJobs.in(Phase.COMMITTING, job));
             update.put(

@@ -79,6 +79,11 @@ public final class LoadJobs {
     return phase(job) == Phase.COMMITTING || phase(job) == Phase.COMMITTED;
   }
 
+  /** The stamp of the layer's last load that has committed, or 0. */
+  static long lastCommit(LoadJob job) {
+    return isCommit(job) ? job.getState().getStamp() : job.getEarlierCommit();
+  }
+
   static boolean isUndecided(LoadJob job) {
     return phase(job) == Phase.OPENING || phase(job) == Phase.OPEN || phase(job) == Phase.CHECKING;
   }

@@ -1,9 +1,11 @@
-package org.branchgraph.server.front;
+package org.branchgraph.core.net;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -13,24 +15,24 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** About how many objects the parser will make of a message: two bytes of it can become one. */
-final class ObjectCount {
+public final class ObjectCount {
+  public static final int BYTES_EACH = 48;
+
   /** A message up to this size is not looked into, but taken to be as heavy as it can be. */
   private static final int GLANCE_BYTES = 4 << 10;
 
-  /**
-   * Far below the 100 levels at which parsers stop, since parts of a request, unknown fields and
-   * all, go into log entries and replies, where they lie deeper.
-   */
-  static final int DEPTH_MAX = 32;
-
   private final Shape shape;
 
-  ObjectCount(Descriptor type) {
+  public ObjectCount(Descriptor type) {
     shape = Shape.of(type, new HashMap<>());
   }
 
-  long of(byte[] message) {
-    return message.length <= GLANCE_BYTES ? message.length / 2 : new Count(message).of(shape);
+  public long of(byte[] message) {
+    return of(UnsafeByteOperations.unsafeWrap(message));
+  }
+
+  public long of(ByteString message) {
+    return message.size() <= GLANCE_BYTES ? message.size() / 2 : new Count(message).of(shape);
   }
 
   /** What counting needs to know of a message's type, which its descriptor is slow to tell. */
@@ -67,8 +69,8 @@ final class ObjectCount {
     private final CodedInputStream in;
     private long objects;
 
-    Count(byte[] message) {
-      in = CodedInputStream.newInstance(message);
+    Count(ByteString message) {
+      in = message.newCodedInput();
     }
 
     long of(Shape type) {
@@ -100,7 +102,7 @@ final class ObjectCount {
     }
 
     private void addMessage(Shape type, int depth) throws IOException {
-      if (depth > DEPTH_MAX) {
+      if (depth > Protos.CLIENTS_DEPTH_MAX) {
         throw new InvalidProtocolBufferException("nested too deeply");
       }
       int outer = in.pushLimit(in.readRawVarint32());
