@@ -10,4 +10,4 @@
 
 **Cost.** While they wait, each round of a sync makes one attempt in vain.
 
-**Tests.** `RefusedLabelsTest`, which failed first. A first version in the simulation passed without the fix: it broke the limit of one branch, which is checked before a run is admitted.
+**Tests.** A test on real nodes failed first, and has [since been replaced](refused-labels-stop-later-syncs.md). A first version in the simulation passed without the fix: it broke the limit of one branch, which is checked before a run is admitted.

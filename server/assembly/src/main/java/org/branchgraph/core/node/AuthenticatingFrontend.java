@@ -45,6 +45,9 @@ final class AuthenticatingFrontend implements Frontend {
   private static final Set<MethodDescriptor<?, ?>> RESCUES =
       Set.of(ClusterGrpc.getReviveShardsMethod(), LostNodesGrpc.getDeclareLostMethod());
 
+  private static final Set<MethodDescriptor<?, ?>> FORKS =
+      Set.of(BranchesGrpc.getForkMethod(), BranchesGrpc.getForkWithLabelsMethod());
+
   private final Lane lane;
   private final Catalog catalog;
   private final HeapBudget heap;
@@ -158,7 +161,7 @@ final class AuthenticatingFrontend implements Frontend {
   public <Q, R> R call(MethodDescriptor<Q, R> method, String token, Q request, Deadline deadline) {
     Caller caller = authenticate(token, deadline);
     Supplier<R> call = () -> serve(method, token, caller, request, deadline);
-    return method.equals(BranchesGrpc.getForkMethod())
+    return FORKS.contains(method)
         ? sessions.shares().runFork(caller.user(), caller.token(), deadline, call)
         : call.get();
   }
@@ -182,18 +185,16 @@ final class AuthenticatingFrontend implements Frontend {
         throw UNAVAILABLE.because("the caller left before the call began");
       }
     }
-    Caller known = caller;
+    String user = caller.user();
     // Those who look are not to find only themselves.
-    return ActivitiesGrpc.SERVICE_NAME.equals(method.getServiceName())
-        ? api.call(method, known, request, deadline)
-        : sessions
-            .tabs()
-            .serve(
-                known.user(),
-                method,
-                request,
-                deadline,
-                watched -> api.call(method, known, request, watched));
+    boolean isListed = !ActivitiesGrpc.SERVICE_NAME.equals(method.getServiceName());
+    return api.call(
+        method,
+        caller,
+        request,
+        deadline,
+        (paid, work) ->
+            isListed ? sessions.tabs().serve(user, method, request, paid, work) : work.apply(paid));
   }
 
   @Override

@@ -84,7 +84,7 @@ public final class Node {
     tables = new TableCache(heap, control);
     exchange = new Exchange(host.network(), host.lanes(), host.pacer());
     Rpc rpc = exchange.endpointFor(Exchange.CONTROL_SLOT);
-    catalog = new CatalogService(rpc, host.store(), settings.seeds());
+    catalog = new CatalogService(rpc, host.store(), settings.seeds(), heap.heapBytes());
     tokenCopy = new TokenCopy(rpc, catalog, host.replication()::mayBeOld, host.requireNotResumed());
     nodeTokenHash = settings.nodeTokenHash();
     clock = new ClusterClock(control, host.wallMicros());
@@ -123,7 +123,7 @@ public final class Node {
     Gateway gateway = new Gateway(rpc, access, clock, router, cache, heap, recentUsers, queries);
     gateway.transactions().setPresence(membership.lease());
     gateway.sessions().askForWorkWhile(membership::isColdInBusyCluster);
-    Api api = new Api();
+    Api api = new Api(heap);
     Services services =
         new Services(host, membership, gateway, membership.hostOn(rpc, router), api);
     services.registerOnEveryLane();
@@ -290,7 +290,7 @@ public final class Node {
    * Checks tokens on the control lane, which a busy data lane does not hold up. Serves no calls.
    */
   public Frontend tokenChecks() {
-    return newEntrance(gateway(), new Api());
+    return newEntrance(gateway(), new Api(heap));
   }
 
   /** The control lane's, for jobs that run inside the node. Use it on that lane. */

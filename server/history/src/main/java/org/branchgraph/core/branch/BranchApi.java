@@ -41,7 +41,16 @@ import org.branchgraph.core.view.Views;
 /** The public calls on branches and tags. */
 public final class BranchApi {
   private static final int PAGE = 2000;
-  private static final int PAGE_BYTES = 1 << 20;
+
+  /** A page ends once its labels take so much of the heap. */
+  private static final int PAGE_LABEL_BYTES = 4 << 20;
+
+  /** Of the heap, for a branch in a reply, or while its shards are asked about it. */
+  private static final int BYTES_PER_BRANCH = 768;
+
+  /** For a new fork's rows, on their way to the catalog and back. */
+  private static final int BYTES_PER_FORK = 3 << 10;
+
   private static final long REFRESH_MILLIS = 1000;
 
   /** Tells a new tag about the import that it may end. */
@@ -121,18 +130,22 @@ public final class BranchApi {
     CatalogView view = catalog.refresh(deadline);
     List<Branch> page = page(view, request);
     lifecycle.tellOfExpiries(_ -> true, deadline);
-    BranchList.Builder list = BranchList.newBuilder().setCursor(cursorAfter(page));
-    int bytes = 0;
-    for (Branch branch : page) {
+    int count = 0;
+    long labelBytes = 0;
+    for (; count < page.size() && labelBytes < PAGE_LABEL_BYTES; count++) {
+      labelBytes +=
+          request.getWithLabels() ? BranchLabels.footprint(view, page.get(count).getId()) : 0;
+    }
+    deadline.account().reserve(labelBytes + (long) count * BYTES_PER_BRANCH, deadline);
+    BranchList.Builder list =
+        BranchList.newBuilder()
+            .setCursor(count < page.size() ? page.get(count - 1).getName() : cursorAfter(page));
+    for (Branch branch : page.subList(0, count)) {
       BranchInfo info = describe(branch);
-      if (request.getWithLabels()) {
-        info = info.toBuilder().putAllLabels(BranchLabels.of(view, branch.getId())).build();
-        bytes += info.getSerializedSize();
-      }
-      list.addBranches(info);
-      if (bytes > PAGE_BYTES) {
-        return list.setCursor(branch.getName()).build();
-      }
+      list.addBranches(
+          request.getWithLabels()
+              ? info.toBuilder().putAllLabels(BranchLabels.of(view, branch.getId())).build()
+              : info);
     }
     return list.build();
   }
@@ -166,6 +179,7 @@ public final class BranchApi {
     // Like `status`, it is needed most when nodes are down.
     List<Branch> page =
         page(catalog.refreshIfReachable(deadline.halfWithin(REFRESH_MILLIS)), request);
+    deadline.account().reserve((long) page.size() * BYTES_PER_BRANCH, deadline);
     return UsageList.newBuilder()
         .addAllBranches(new Usage(catalog, router).of(page, deadline))
         .setCursor(cursorAfter(page))
@@ -181,6 +195,7 @@ public final class BranchApi {
   }
 
   private BranchList fork(Caller caller, ForkRequest request, Deadline deadline) {
+    deadline.account().reserve((long) request.getNamesCount() * BYTES_PER_FORK, deadline);
     return describe(forks.fork(caller, request, deadline));
   }
 

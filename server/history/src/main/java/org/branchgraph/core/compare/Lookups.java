@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -20,6 +21,7 @@ import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Batcher;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Gate;
@@ -66,12 +68,23 @@ public final class Lookups {
    */
   public Iterator<@Nullable ByteString> values(
       View view, List<ByteString> keys, Deadline deadline) {
+    return values(view, keys, deadline.account(), deadline);
+  }
+
+  /** The payer waits for room for the large ones. What serves other fibers too never waits. */
+  public Iterator<@Nullable ByteString> values(
+      View view, List<ByteString> keys, Account payer, Deadline deadline) {
     return Iterators.<Version, @Nullable ByteString>transform(
-        newest(view, keys, deadline), RecordChange::valueOf);
+        newest(view, keys, payer, deadline), RecordChange::valueOf);
   }
 
   /** As {@link #values}, but the stored versions. An absent record has a tombstone. */
   public Iterator<Version> newest(View view, List<ByteString> keys, Deadline deadline) {
+    return newest(view, keys, deadline.account(), deadline);
+  }
+
+  private Iterator<Version> newest(
+      View view, List<ByteString> keys, Account payer, Deadline deadline) {
     if (view.layers().isEmpty() || keys.isEmpty()) {
       return Collections.nCopies(keys.size(), Version.getDefaultInstance()).iterator();
     }
@@ -83,7 +96,7 @@ public final class Lookups {
     SpanReader reader =
         new SpanReader(
             Lists.transform(keys, Spans::of),
-            stored(view, deadline),
+            stored(view, deadline.chargedTo(payer)),
             found.keys().pick(keys, found.pages()));
     return new Iterator<>() {
       @Override
@@ -178,8 +191,13 @@ public final class Lookups {
     return inFull(spans, some -> reader.layers().scan(spec, some, deadline));
   }
 
-  /** As {@link #versions}, but packed, in pages that follow the order of the spans. */
-  public List<Page> pages(ScanSpec spec, List<Span> spans, Deadline deadline) {
+  /**
+   * As {@link #versions}, but packed, in pages that follow the order of the spans.
+   *
+   * @param extract copies what is wanted of a page, since all of them may not fit in memory
+   */
+  public List<Page> pages(
+      ScanSpec spec, List<Span> spans, BiConsumer<Page, PageWriter> extract, Deadline deadline) {
     return Parallel.map(
         reader.lane(),
         Lists.partition(spans, SPANS_PER_REQUEST),
@@ -189,7 +207,7 @@ public final class Lookups {
           for (List<Span> left = new ArrayList<>(some); !left.isEmpty(); ) {
             int ended = 0;
             for (Page page : reader.layers().scan(spec, List.copyOf(left), deadline)) {
-              all.addAll(page);
+              extract.accept(page, all);
               if (Spans.after(left.get(ended), page) instanceof Span rest) {
                 left.set(ended, rest);
                 break;

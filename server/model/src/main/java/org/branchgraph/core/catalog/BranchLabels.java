@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.branchgraph.api.LabelSet;
 import org.branchgraph.core.net.Protos;
+import org.branchgraph.core.runtime.Footprint;
 
 /**
  * What users note on branches. No node acts on a label, so a change {@linkplain
@@ -31,6 +32,13 @@ public final class BranchLabels {
         : Map.of();
   }
 
+  /** What the result of {@link #of} takes of the heap. */
+  public static long footprint(CatalogView catalog, int branch) {
+    return catalog.get(TABLE, Integer.toString(branch)) instanceof BytesValue row
+        ? Footprint.of(row.getValue())
+        : 0;
+  }
+
   /** Replaces the branch's labels, unless it has just these. */
   public static void copy(Catalog.Update update, int branch, Map<String, String> labels) {
     if (!labels.equals(of(update, branch))) {
@@ -50,7 +58,7 @@ public final class BranchLabels {
   static void move(Catalog.Update update, int from, int to) {
     if (update.get(TABLE, Integer.toString(from)) instanceof BytesValue row) {
       update.remove(TABLE, Integer.toString(from));
-      update.put(TABLE, Integer.toString(to), row);
+      update.putRegardless(TABLE, Integer.toString(to), row);
     }
   }
 

@@ -41,7 +41,8 @@ public interface Catalog {
    * Changes the catalog serializably. The body runs on a current view, and again whenever something
    * that it read has changed meanwhile; it must not wait. When this returns, {@link #view} holds
    * the change. A transient failure means that the change was not made; {@code OUTCOME_UNKNOWN},
-   * that it may have been.
+   * that it may have been. One that the catalog has no {@linkplain CatalogRoom room} for is
+   * refused.
    */
   <T> T update(Deadline deadline, Function<Update, T> body);
 
@@ -64,6 +65,15 @@ public interface Catalog {
       branch.setCreatedIn(before == null ? version() : before.getCreatedIn());
       put(CatalogTable.BRANCHES, Integer.toString(branch.getId()), branch.build());
     }
+
+    /** For a row that is only handed on, which a full catalog must not refuse. */
+    <R extends MessageLite> void putRegardless(CatalogTable<R> table, String key, R row);
+
+    /** Says that the update brings in what users made elsewhere. It may go beyond their share. */
+    void markAsTransfer();
+
+    /** If so, what only saves time should be left out of the catalog. */
+    boolean isShortOfRoom();
 
     void remove(CatalogTable<?> table, String key);
 

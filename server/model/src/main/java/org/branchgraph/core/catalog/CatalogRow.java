@@ -21,7 +21,7 @@ final class CatalogRow {
     MessageLite message = parsed;
     if (message == null) {
       message = Protos.parse(table.parser(), bytes);
-      parsed = message;
+      parsed = CatalogRoom.keepsParsed(table) ? message : null;
     }
     return (R) message;
   }

@@ -39,6 +39,7 @@ public final class CatalogService {
   private final Rpc rpc;
   private final Lane lane;
   private final Store store;
+  private final long heapBytes;
   private final StoredCatalog copy;
   private final LeaderFinder leaders;
   private final Bulletin bulletin;
@@ -55,7 +56,8 @@ public final class CatalogService {
    */
   private boolean parted;
 
-  public CatalogService(Rpc rpc, Store store, List<String> seeds) {
+  public CatalogService(Rpc rpc, Store store, List<String> seeds, long heapBytes) {
+    this.heapBytes = heapBytes;
     this.rpc = rpc;
     this.store = store;
     lane = rpc.lane();
@@ -71,7 +73,7 @@ public final class CatalogService {
   }
 
   public Catalog on(Lane user) {
-    return new LaneCatalog(user, lane, this);
+    return new LaneCatalog(user, lane, this, heapBytes);
   }
 
   /** Any thread may ask. Its version is 0 until this node has joined. */

@@ -1,6 +1,7 @@
 package org.branchgraph.core.catalog;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -29,7 +30,8 @@ final class CatalogSnapshot implements CatalogView {
           TreePMap.empty(),
           TreePMap.empty(),
           TreePMap.empty(),
-          new FlatLookups());
+          new FlatLookups(),
+          CatalogRoom.EMPTY);
 
   private static final String BRANCH_PATH = CatalogTable.BRANCHES.path("");
   private static final String SHARD_PATH = CatalogTable.SHARDS.path("");
@@ -41,6 +43,7 @@ final class CatalogSnapshot implements CatalogView {
   private final TreePMap<Integer, Shard> shards;
   private final TreePMap<Long, Shard> shardsByStart;
   private final FlatLookups shortcuts;
+  private final CatalogRoom room;
   private final Map<CatalogScalar, Long> figures = new EnumMap<>(CatalogScalar.class);
 
   private CatalogSnapshot(
@@ -49,7 +52,9 @@ final class CatalogSnapshot implements CatalogView {
       TreePMap<Integer, CatalogRow> branches,
       TreePMap<Integer, Shard> shards,
       TreePMap<Long, Shard> shardsByStart,
-      FlatLookups shortcuts) {
+      FlatLookups shortcuts,
+      CatalogRoom room) {
+    this.room = room;
     this.shortcuts = shortcuts;
     this.version = version;
     this.rows = rows;
@@ -67,10 +72,12 @@ final class CatalogSnapshot implements CatalogView {
     TreePMap<Integer, Shard> nextShards = shards;
     TreePMap<Long, Shard> nextStarts = shardsByStart;
     FlatLookups nextShortcuts = shortcuts.copy();
+    CatalogRoom nextRoom = room;
     for (RowChange change : changes) {
       String path = change.getPath();
       CatalogRow row =
           change.hasValue() ? new CatalogRow(change.getVersion(), change.getValue()) : null;
+      nextRoom = nextRoom.with(path, bytesOf(nextRows.get(path)), bytesOf(row));
       nextRows = set(nextRows, path, row);
       if (path.startsWith(BRANCH_PATH)) {
         nextBranches = set(nextBranches, idIn(path), row);
@@ -87,7 +94,7 @@ final class CatalogSnapshot implements CatalogView {
       }
     }
     return new CatalogSnapshot(
-        nextVersion, nextRows, nextBranches, nextShards, nextStarts, nextShortcuts);
+        nextVersion, nextRows, nextBranches, nextShards, nextStarts, nextShortcuts, nextRoom);
   }
 
   private static <K, V> TreePMap<K, V> set(TreePMap<K, V> map, K key, @Nullable V value) {
@@ -107,8 +114,24 @@ final class CatalogSnapshot implements CatalogView {
     return delta.build();
   }
 
-  int rowCount() {
-    return rows.size();
+  CatalogRoom room() {
+    return room;
+  }
+
+  @Nullable ByteString bytesAt(String path) {
+    return bytesOf(rows.get(path));
+  }
+
+  private static @Nullable ByteString bytesOf(@Nullable CatalogRow row) {
+    return row == null ? null : row.bytes;
+  }
+
+  @Override
+  public List<String> keys(CatalogTable<?> table) {
+    String start = table.path("");
+    return startingWith(start).keySet().stream()
+        .map(path -> path.substring(start.length()))
+        .toList();
   }
 
   /** The rows that a guard of this path covers. */

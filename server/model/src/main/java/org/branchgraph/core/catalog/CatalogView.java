@@ -23,6 +23,9 @@ public interface CatalogView {
   /** The rows whose keys start with the prefix. */
   <R extends MessageLite> SortedMap<String, R> rows(CatalogTable<R> table, String prefix);
 
+  /** In order. It parses no row. */
+  List<String> keys(CatalogTable<?> table);
+
   /** The branch with this id, deleted or not. */
   @Nullable Branch branch(int id);
 

@@ -24,6 +24,9 @@ public final class ChangeReceipts {
   /** Every node holds them on its heap, at some 250 bytes each. */
   private static final int KEPT_MAX = 50_000;
 
+  /** A larger one, such as a refusal with its reason, counts as several. */
+  private static final int PLAIN_BYTES = 128;
+
   private ChangeReceipts() {}
 
   /** Null if there never was a verdict on the request. */
@@ -53,10 +56,19 @@ public final class ChangeReceipts {
         catalog.rows(TABLE, "").entrySet().stream()
             .sorted(Comparator.comparingLong(row -> row.getValue().getVersion()))
             .toList();
+    int excess = excessOf(all);
     return IntStream.range(0, all.size())
-        .filter(i -> i < all.size() - KEPT_MAX || all.get(i).getValue().getIssuedAt() < oldest)
+        .filter(i -> i < excess || all.get(i).getValue().getIssuedAt() < oldest)
         .mapToObj(all::get)
         .toList();
+  }
+
+  private static int excessOf(List<Map.Entry<String, Receipt>> oldestFirst) {
+    int excess = oldestFirst.size();
+    for (int room = KEPT_MAX; excess > 0 && room > 0; excess--) {
+      room -= 1 + oldestFirst.get(excess - 1).getValue().getSerializedSize() / PLAIN_BYTES;
+    }
+    return excess;
   }
 
   /** Call it for the rows of {@link #surplus} in their order. */

@@ -1,8 +1,7 @@
 package org.branchgraph.core.catalog;
 
-import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
-
-import com.google.common.base.Suppliers;
+import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UInt32Value;
 import java.util.Collection;
@@ -11,20 +10,23 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.branchgraph.core.catalog.CatalogRoom.Claimant;
 import org.jspecify.annotations.Nullable;
 
 /** One run of an update's body: it notes what was read, as guards, and what is to be written. */
 public final class Draft implements Catalog.Update {
-  /** Every node holds all rows, and each takes about 500 bytes. */
-  private static final long ROWS_MAX = Runtime.getRuntime().maxMemory() / 4096;
+  /** A branch can be given so many writers however full the catalog is. */
+  private static final int FREE_WRITERS = 8;
 
-  /** So many of a branch's writers fit in what is reckoned for its row. */
-  private static final int WRITERS_PER_ROW = 8;
-
-  /** So much of the heap may hold labels, beside their rows. */
-  private static final long LABEL_BYTES_MAX = Runtime.getRuntime().maxMemory() / 16;
+  /** Besides branches and pins, the tables that clients' calls can fill. */
+  private static final Map<String, Claimant> CLAIMANTS =
+      Map.of(
+          "labels", Claimant.USER,
+          "rules", Claimant.USER,
+          "delivery", Claimant.TRANSFER,
+          "token", Claimant.TRANSFER,
+          "quota-rules", Claimant.TRANSFER);
 
   private final CatalogSnapshot base;
 
@@ -32,15 +34,18 @@ public final class Draft implements Catalog.Update {
   private final Map<String, Guard> guards = new TreeMap<>();
   private final Map<String, RowChange> changes = new TreeMap<>();
 
-  private final Supplier<Long> writersStored;
-  private long writersAdded;
-  private final Supplier<Long> labelBytesStored;
-  private long labelBytesAdded;
+  private final long heapBytes;
+  private Claimant claimant = Claimant.UPKEEP;
+  private boolean isTransfer;
 
+  /** For a catalog of any size. */
   Draft(CatalogSnapshot base) {
+    this(base, Long.MAX_VALUE);
+  }
+
+  Draft(CatalogSnapshot base, long heapBytes) {
     this.base = base;
-    writersStored = Suppliers.memoize(() -> base.branches().mapToLong(Draft::extraWriters).sum());
-    labelBytesStored = Suppliers.memoize(() -> bytesAt(BranchLabels.TABLE.path(""), true));
+    this.heapBytes = heapBytes;
   }
 
   /** The first version of a new cluster's catalog. */
@@ -95,70 +100,77 @@ public final class Draft implements Catalog.Update {
 
   @Override
   public <R extends MessageLite> void put(CatalogTable<R> table, String key, R row) {
-    if (table.equals(CatalogTable.BRANCHES) || table.equals(CatalogTable.PINS)) {
-      requireRoom(table.path(key));
-    }
-    if (table.equals(BranchLabels.TABLE)) {
-      requireRoomForLabels(table.path(key), row);
-    }
+    claimant = Comparators.max(claimant, claimantOf(table, key, row));
+    putRegardless(table, key, row);
+  }
+
+  @Override
+  public <R extends MessageLite> void putRegardless(CatalogTable<R> table, String key, R row) {
     if (table.equals(CatalogTable.BRANCHES)) {
-      requireRoomForWriters((Branch) row);
       rename(Integer.parseInt(key), liveName((Branch) row));
     }
-    write(table.path(key), row);
+    String path = table.path(key);
+    changes.put(path, RowChange.newBuilder().setPath(path).setValue(row.toByteString()).build());
   }
 
   @Override
   public void movePin(String from, String to) {
     if (get(CatalogTable.PINS, from) instanceof Pin pin) {
       remove(CatalogTable.PINS, from);
-      write(CatalogTable.PINS.path(to), pin);
+      putRegardless(CatalogTable.PINS, to, pin);
     }
   }
 
-  private void write(String path, MessageLite row) {
-    changes.put(path, RowChange.newBuilder().setPath(path).setValue(row.toByteString()).build());
-  }
-
-  /** The rows that users can multiply stop at the limit. Deletions and upkeep go on. */
-  private void requireRoom(String path) {
-    // Receipts have a limit of their own.
-    int rows = base.rowCount() - base.covered(ChangeReceipts.TABLE.path(""), true).size();
-    if (rows + changes.size() >= ROWS_MAX && base.covered(path, false).isEmpty()) {
-      throw INVALID_ARGUMENT.because(
-          "the catalog has its limit of %s rows for nodes with this heap. A branch takes two, a tag one, and a deleted branch one until a retention has passed; wait, delete some, or give the nodes larger heaps"
-              .formatted(ROWS_MAX));
+  private Claimant claimantOf(CatalogTable<?> table, String key, MessageLite row) {
+    ByteString before = base.bytesAt(table.path(key));
+    if (table.equals(CatalogTable.BRANCHES)) {
+      return claimantOf((Branch) row);
+    } else if (!table.equals(CatalogTable.PINS)) {
+      boolean grows = before == null || row.getSerializedSize() > before.size();
+      return grows ? CLAIMANTS.getOrDefault(table.name(), Claimant.UPKEEP) : Claimant.UPKEEP;
+    } else if (before != null || Pins.isOwnedBy(key, Pins.REVIVAL)) {
+      return Claimant.UPKEEP;
     }
+    return Pins.isOwnedBy(key, Pins.TAG) ? Claimant.USER : Claimant.TRANSFER;
   }
 
-  private void requireRoomForWriters(Branch row) {
-    long more = extraWriters(row) - extraWriters(base.branch(row.getId()));
-    writersAdded += more;
-    if (more > 0 && writersStored.get() + writersAdded > ROWS_MAX) {
-      throw INVALID_ARGUMENT.because(
-          "the protected branches may together name %s writers for nodes with this heap, beyond %s each, and deleted ones count until a retention has passed; name fewer, or give the nodes larger heaps"
-              .formatted(ROWS_MAX, WRITERS_PER_ROW));
+  private Claimant claimantOf(Branch row) {
+    Branch before = base.branch(row.getId());
+    if (before == null) {
+      return row.getMirror() || row.getName().isEmpty() ? Claimant.NEW_LAYER : Claimant.USER;
     }
+    // With another name it takes over the writers of a branch that it replaces.
+    boolean namesMore =
+        row.getWritersCount() > FREE_WRITERS
+            && row.getName().equals(before.getName())
+            && !row.getWritersList().equals(before.getWritersList());
+    return namesMore ? Claimant.USER : Claimant.UPKEEP;
   }
 
-  private void requireRoomForLabels(String path, MessageLite row) {
-    long more = row.getSerializedSize() - bytesAt(path, false);
-    labelBytesAdded += more;
-    if (more > 0
-        && labelBytesAdded > 0
-        && labelBytesStored.get() + labelBytesAdded > LABEL_BYTES_MAX) {
-      throw INVALID_ARGUMENT.because(
-          "all labels together may take %s bytes on nodes with this heap, and those of deleted branches count until a retention has passed; shorten some, or give the nodes larger heaps"
-              .formatted(LABEL_BYTES_MAX));
+  @Override
+  public void markAsTransfer() {
+    isTransfer = true;
+  }
+
+  @Override
+  public boolean isShortOfRoom() {
+    return base.room().isTight(heapBytes);
+  }
+
+  /** Call it once the body has run, since it may have freed as much as it takes. */
+  void requireRoom() {
+    if (claimant == Claimant.UPKEEP) {
+      return;
     }
-  }
-
-  private long bytesAt(String path, boolean prefix) {
-    return base.covered(path, prefix).stream().mapToLong(row -> row.bytes.size()).sum();
-  }
-
-  private static long extraWriters(@Nullable Branch branch) {
-    return branch == null ? 0 : Math.max(0, branch.getWritersCount() - WRITERS_PER_ROW);
+    CatalogRoom after = base.room();
+    for (RowChange change : changes.values()) {
+      String path = change.getPath();
+      after = after.with(path, base.bytesAt(path), change.hasValue() ? change.getValue() : null);
+    }
+    after.requireAllowed(
+        base.room(),
+        isTransfer && claimant == Claimant.USER ? Claimant.TRANSFER : claimant,
+        heapBytes);
   }
 
   @Override
@@ -167,9 +179,7 @@ public final class Draft implements Catalog.Update {
       rename(Integer.parseInt(key), "");
     }
     String path = table.path(key);
-    if (table.equals(BranchLabels.TABLE)) {
-      labelBytesAdded -= bytesAt(path, false);
-    }
+
     changes.put(path, RowChange.newBuilder().setPath(path).build());
   }
 
@@ -225,6 +235,12 @@ public final class Draft implements Catalog.Update {
   public <R extends MessageLite> SortedMap<String, R> rows(CatalogTable<R> table, String prefix) {
     guard(table.path(prefix), true);
     return base.rows(table, prefix);
+  }
+
+  @Override
+  public List<String> keys(CatalogTable<?> table) {
+    guard(table.path(""), true);
+    return base.keys(table);
   }
 
   @Override

@@ -10,7 +10,8 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 
 /** Runs updates' bodies on the caller's lane, and leaves the talking to the control lane. */
-record LaneCatalog(Lane lane, Lane control, CatalogService service) implements Catalog {
+record LaneCatalog(Lane lane, Lane control, CatalogService service, long heapBytes)
+    implements Catalog {
   @Override
   public CatalogView view() {
     return service.view();
@@ -67,10 +68,11 @@ record LaneCatalog(Lane lane, Lane control, CatalogService service) implements C
   public <T> T update(Deadline deadline, Function<Update, T> body) {
     boolean fresh = false;
     for (int conflicts = 0; ; fresh = true) {
-      Draft draft = new Draft(service.catalogSnapshot());
+      Draft draft = new Draft(service.catalogSnapshot(), heapBytes);
       T result;
       try {
         result = body.apply(draft);
+        draft.requireRoom();
       } catch (Failure refusal) {
         if (fresh) {
           throw refusal;

@@ -25,6 +25,15 @@ public final class MergeRules {
     }
   }
 
+  /** For a rebase, which must be able to end in a full catalog. */
+  static void handOn(Catalog.Update update, int from, int to) {
+    List<Rule> rules = of(update, from);
+    if (!rules.equals(of(update, to))) {
+      update.putRegardless(
+          TABLE, Integer.toString(to), RuleList.newBuilder().addAllRules(rules).build());
+    }
+  }
+
   public static void forget(Catalog.Update update, int branch) {
     if (update.get(TABLE, Integer.toString(branch)) != null) {
       update.remove(TABLE, Integer.toString(branch));

@@ -133,7 +133,7 @@ public final class Rebases {
     Retention.setOwn(update, to.getId(), Retention.own(update, from.getId()));
     Picked.note(update, to.getId(), Picked.until(update, from.getId()));
     BranchLabels.move(update, from.getId(), to.getId());
-    MergeRules.set(update, to.getId(), MergeRules.of(update, from.getId()));
+    MergeRules.handOn(update, from.getId(), to.getId());
   }
 
   /** The ids of the branches whose tags count as this one's, its own first. */

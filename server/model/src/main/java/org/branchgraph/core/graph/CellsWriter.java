@@ -127,6 +127,18 @@ public final class CellsWriter {
     }
   }
 
+  /** How many cells a stored {@link Value} takes besides its own. */
+  static long itemsIn(byte[] array, int from, int to) {
+    long items = 0;
+    if (from < to && Encoder.number(array, from) == Value.LIST_FIELD_NUMBER) {
+      int end = Encoder.end(array, from);
+      for (int item = Encoder.start(array, from); item < end; item = Encoder.end(array, item)) {
+        items += 1 + itemsIn(array, Encoder.start(array, item), Encoder.end(array, item));
+      }
+    }
+    return items;
+  }
+
   private void addNumber(int kind, long bits) {
     if (numbers.length == 0) {
       numbers = new byte[Long.BYTES * kinds.length];

@@ -13,6 +13,7 @@ import org.branchgraph.api.CellBatch;
 import org.branchgraph.api.Cells;
 import org.branchgraph.api.Prop;
 import org.branchgraph.api.PropScan;
+import org.branchgraph.core.runtime.Deadline;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +21,20 @@ import org.jspecify.annotations.Nullable;
  * batches of a {@link PropScan}, straight from their bytes. One thread uses it at a time.
  */
 public final class PropColumnsWriter {
-  /** About the most that it holds, with its pages and a batch or two that wait to be used. */
-  public static final int HELD_BYTES_MAX = 4 << 20;
+  /** About what it holds for small entities, with its pages and a batch or two that wait. */
+  private static final int HELD_BYTES = 4 << 20;
+
+  /** So much of that is for the present entity. */
+  private static final int ENTITY_BYTES = 512 << 10;
+
+  /** With its name, its writer and the message that it becomes. */
+  private static final int BYTES_PER_COLUMN = 640;
+
+  /** A smaller header's props fit into {@link #ENTITY_BYTES}, however many they are. */
+  private static final int SMALL_HEADER_BYTES = 2048;
+
+  /** Its page, a column whose arrays double, and the reply. */
+  private static final int VALUE_COPIES = 3;
 
   private static final int CELLS_MAX = 1 << 16;
   private static final int BYTES_MAX = 1 << 20;
@@ -46,7 +59,7 @@ public final class PropColumnsWriter {
   private final List<Column> columns = new ArrayList<>();
   private final Map<ByteString, Column> byName = new HashMap<>();
   private CellsWriter ids = new CellsWriter(0);
-  private int bytes;
+  private long bytes;
 
   /** The page with the header of the present entity, whose records may go on in the next pages. */
   private byte[] header = NONE;
@@ -57,10 +70,29 @@ public final class PropColumnsWriter {
   /** The branch has deleted the present entity and created it again, so nothing is inherited. */
   private boolean isReplacement;
 
+  /** What the present entity will take, as far as it has been read. */
+  private long entityWeight;
+
+  private long neededWeight;
+  private long coveredWeight = ENTITY_BYTES;
+
   public PropColumnsWriter(PropScan scan) {
     this.scan = scan;
     type = scan.hasType() ? scan.getTypeBytes().toByteArray() : null;
     scan.getPropsList().asByteStringList().forEach(this::addColumn);
+  }
+
+  /** Call it before each step, which stops at an entity that needs more than was drawn here. */
+  public void drawMemory(Deadline deadline) {
+    if (neededWeight > coveredWeight) {
+      coveredWeight = neededWeight + neededWeight / 8;
+    }
+    deadline.account().cover(HELD_BYTES - ENTITY_BYTES + coveredWeight, deadline);
+  }
+
+  private boolean lacksMemoryFor(long weight) {
+    neededWeight = Math.max(neededWeight, weight);
+    return weight > coveredWeight;
   }
 
   private Column addColumn(ByteString name) {
@@ -99,7 +131,8 @@ public final class PropColumnsWriter {
   }
 
   /**
-   * Moves both cursors on, up to a key or until the batch is full. Says whether it got there.
+   * Moves both cursors on, up to a key, and says whether it got there. If not, take the batch, draw
+   * memory, and call it again.
    *
    * @param inherited has no tombstones
    * @param end empty for the end of both
@@ -117,9 +150,10 @@ public final class PropColumnsWriter {
       // The key lies beyond one of the two pages, so only the other can reach it.
       if (bounded && !(own.valid() && inherited.valid()) && record.compareTo(limit) >= 0) {
         break;
+      } else if (lacksMemoryFor(entityWeight)) {
+        return false;
       } else if (part == Part.HEADER) {
-        endEntity();
-        if (isFull()) {
+        if (!endEntity() || isFull() || lacksMemoryFor(weightOfColumnsIn(record))) {
           return false;
         }
         beginEntity(record, !scan.getOwn() || order <= 0);
@@ -143,6 +177,16 @@ public final class PropColumnsWriter {
       }
     }
     return true;
+  }
+
+  private long weightOfColumnsIn(PageCursor header) {
+    long fields = 0;
+    if (header.valueEnd - header.keyEnd > SMALL_HEADER_BYTES && !scan.getOnlyProps()) {
+      for (int at = header.keyEnd; at < header.valueEnd; at = Encoder.end(header.array, at)) {
+        fields++;
+      }
+    }
+    return fields * BYTES_PER_COLUMN;
   }
 
   /** Most keys differ in their hashes. */
@@ -241,8 +285,12 @@ public final class PropColumnsWriter {
     Column column = find(array, nameFrom, nameTo);
     if (column == null && !scan.getOnlyProps() && from < to) {
       column = addColumn(UnsafeByteOperations.unsafeWrap(array, nameFrom, nameTo - nameFrom));
+      entityWeight += BYTES_PER_COLUMN;
     }
     if (column != null) {
+      entityWeight +=
+          (long) VALUE_COPIES * (to - from)
+              + (long) CellsWriter.BYTES_PER_CELL * CellsWriter.itemsIn(array, from, to);
       column.array = array;
       column.from = from;
       column.to = to;
@@ -263,12 +311,17 @@ public final class PropColumnsWriter {
     return null;
   }
 
-  /** Call it once no more records of the last entity can follow. */
-  public void endEntity() {
+  /**
+   * Call it once no more records of the last entity can follow. False as for {@link #add}, also if
+   * the entity has so many props that the batch's other rows would be mostly nulls.
+   */
+  public boolean endEntity() {
     if (header.length == 0) {
-      return;
+      return true;
+    } else if (lacksMemoryFor(entityWeight) || (long) ids.size() * columns.size() > CELLS_MAX) {
+      return false;
     }
-    int valueBytes = 0;
+    long valueBytes = 0;
     for (int i = 0; i < columns.size(); i++) {
       Column column = columns.get(i);
       if (column.isInherited && !isReplacement) {
@@ -286,28 +339,32 @@ public final class PropColumnsWriter {
         column.to = column.from;
       }
       ids.addBytes(Cells.Kind.TEXT_VALUE, header, idFrom, idTo);
-      bytes += valueBytes + idTo - idFrom;
+      bytes += entityWeight / VALUE_COPIES + idTo - idFrom;
     }
     header = NONE;
+    entityWeight = 0;
+    return true;
   }
 
-  /** The entities that have ended, if there are any. Call it only between entities. */
+  /** The entities that have ended, if there are any. */
   public @Nullable CellBatch takeBatch() {
     if (ids.size() == 0) {
       return null;
     }
     CellBatch.Builder batch = CellBatch.newBuilder().addColumns(ids.build());
     for (Column column : columns) {
-      while (column.cells.size() < ids.size()) {
-        column.cells.addNull();
-      }
       if (scan.getOnlyProps() || column.cells.hasValues()) {
+        while (column.cells.size() < ids.size()) {
+          column.cells.addNull();
+        }
         batch.addProps(new String(column.name, UTF_8)).addColumns(column.cells.build());
       }
+      column.cells = new CellsWriter(0);
     }
     if (!scan.getOnlyProps()) {
-      columns.clear();
-      byName.clear();
+      // The present entity keeps those that it has values for.
+      columns.removeIf(column -> column.from == column.to);
+      byName.values().removeIf(column -> column.from == column.to);
     }
     ids = new CellsWriter(0);
     bytes = 0;

@@ -31,7 +31,9 @@ public final class Account implements AutoCloseable {
   enum WithoutRoom {
     WAITS,
     IS_REFUSED,
-    OVERDRAWS
+    OVERDRAWS,
+    /** It draws only what it reserves. */
+    IS_ONLY_WATCHED
   }
 
   private final HeapBudget budget;
@@ -70,6 +72,11 @@ public final class Account implements AutoCloseable {
   }
 
   public boolean isMetered() {
+    return isWatched() && withoutRoom != WithoutRoom.IS_ONLY_WATCHED;
+  }
+
+  /** Whether an alarm can stop its work. */
+  private boolean isWatched() {
     return !equals(UNMETERED);
   }
 
@@ -92,7 +99,7 @@ public final class Account implements AutoCloseable {
    * ever subtracted, so the sum also covers what the work holds on to by mistake.
    */
   public void handle(long bytes) {
-    if (isMetered()) {
+    if (isWatched()) {
       noteHandled(bytes);
       if (reasonToStop() instanceof Failure reason) {
         throw reason;
@@ -144,16 +151,43 @@ public final class Account implements AutoCloseable {
 
   /** As {@link #take}, but waits for all the time given, and says whether there was room. */
   public boolean takeBy(long bytes, Deadline patience) {
+    handle(bytes);
     if (!isMetered()) {
       return true;
     }
-    handle(bytes);
     long more = lacking(bytes);
     requirePossible(more);
     boolean granted =
         more == 0 || tryDraw(more) || (withoutRoom == WithoutRoom.WAITS && await(more, patience));
     refused |= !granted;
     return granted && note(bytes, more);
+  }
+
+  /** As {@link #take}, but also on a {@linkplain HeapBudget#openForCall call's account}. */
+  public void reserve(long bytes, Deadline deadline) {
+    if (!tryReserve(bytes)) {
+      long more = lacking(bytes);
+      if (!await(more, patience(deadline))) {
+        throw budget.shortage();
+      }
+      noteHandled(bytes);
+      note(bytes, more);
+    }
+  }
+
+  /** As {@link #reserve}, but says whether there was room at once. */
+  public boolean tryReserve(long bytes) {
+    if (!isWatched()) {
+      return true;
+    }
+    long more = lacking(bytes);
+    requirePossible(more);
+    handle(0);
+    if (more > 0 && !budget.tryDraw(more, drawn + more)) {
+      return false;
+    }
+    noteHandled(bytes);
+    return note(bytes, more);
   }
 
   /** For what exists already, and so cannot wait. Takes the bytes if they fit, and else nothing. */
@@ -206,7 +240,7 @@ public final class Account implements AutoCloseable {
 
   /** For what is used and dropped again, such as pages: only the largest need so far is held. */
   public void cover(long bytes, Deadline deadline) {
-    handle(Math.min(bytes, covered));
+    handle(isMetered() ? Math.min(bytes, covered) : bytes);
     if (isMetered() && bytes > covered) {
       take(bytes - covered, deadline);
       covered = Math.max(covered, bytes);
@@ -220,7 +254,7 @@ public final class Account implements AutoCloseable {
   public <T> T fetch(Supplier<T> read, ToLongFunction<T> need, Deadline deadline) {
     while (true) {
       T result = read.get();
-      long bytes = isMetered() ? need.applyAsLong(result) : 0;
+      long bytes = isWatched() ? need.applyAsLong(result) : 0;
       if (tryCover(bytes)) {
         return result;
       }
@@ -270,13 +304,13 @@ public final class Account implements AutoCloseable {
 
   /** As {@link #cover}, but says whether there was room at once. */
   public boolean tryCover(long bytes) {
-    if (!isMetered()) {
+    if (!isWatched()) {
       return true;
     } else if (isBarredExtra() || reasonToStop() != null) {
       return false;
     }
     noteHandled(bytes);
-    if (bytes <= covered) {
+    if (bytes <= covered || !isMetered()) {
       return true;
     }
     long more = lacking(bytes - covered);
@@ -314,7 +348,7 @@ public final class Account implements AutoCloseable {
 
   @Override
   public void close() {
-    if (isMetered() && !closed) {
+    if (isWatched() && !closed) {
       closed = true;
       if (kept > 0) {
         budget.unkeep(kept);

@@ -125,6 +125,15 @@ public final class HeapBudget {
     return new Account(this, null, Account.WithoutRoom.OVERDRAWS);
   }
 
+  /**
+   * For a call whose handler may open accounts of its own. It holds only what it {@linkplain
+   * Account#reserve reserves}, since those would wait for what it had once read. An alarm counts
+   * its reads all the same.
+   */
+  public Account openForCall() {
+    return new Account(this, null, Account.WithoutRoom.IS_ONLY_WATCHED);
+  }
+
   /** The reclaimer is run, on any thread, whenever work is refused for lack of memory. */
   public void onShortage(Runnable reclaimer) {
     reclaimers.add(reclaimer);

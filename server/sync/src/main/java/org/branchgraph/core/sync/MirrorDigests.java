@@ -25,7 +25,8 @@ record MirrorDigests(Api api, Catalog catalog) {
             .clearBranches()
             .addAllBranches(Lists.transform(request.getBranchesList(), name -> origin + "/" + name))
             .build();
-    SnapshotList found = api.call(CompareGrpc.getSnapshotsMethod(), Caller.SYSTEM, own, deadline);
+    SnapshotList found =
+        api.callWithin(CompareGrpc.getSnapshotsMethod(), Caller.SYSTEM, own, deadline);
     found
         .getSnapshotsList()
         .forEach(each -> requireFrom(origin, catalog.view(), each.getSnapshot()));
@@ -40,7 +41,7 @@ record MirrorDigests(Api api, Catalog catalog) {
     }
     // A lease would hold back the pruning of all the partner's branches.
     PageRequest withoutLease = request.toBuilder().clearKeep().build();
-    return api.call(CompareGrpc.getDigestMethod(), Caller.SYSTEM, withoutLease, deadline);
+    return api.callWithin(CompareGrpc.getDigestMethod(), Caller.SYSTEM, withoutLease, deadline);
   }
 
   private static void requireFrom(String origin, CatalogView view, Snapshot snapshot) {

@@ -18,10 +18,15 @@ class WriterListsTest {
     Seeds.run(
         1,
         world -> {
-          SimClient client = SimCluster.start(world, SimSpec.of(1)).client();
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(1));
+          cluster.node(0).crash();
+          cluster.node(0).setHeapBytes(16 << 20);
+          cluster.node(0).start();
+          cluster.awaitHealthy();
+          SimClient client = cluster.client();
           client.branch("main").fork("wet");
           client.branch("main").fork("dry");
-          long overHalf = Runtime.getRuntime().maxMemory() / 8192 + 100;
+          long overHalf = 50_000;
           String[] users =
               LongStream.range(0, overHalf).mapToObj(i -> "u" + i).toArray(String[]::new);
           users[0] = "admin";

@@ -77,6 +77,15 @@ final class Site {
     Seeds.run(seeds, world -> script.accept(new Site(world, SimSpec.of(3))));
   }
 
+  void restartWithHeap(long bytes) {
+    for (SimNode node : cluster.nodes()) {
+      node.crash();
+      node.setHeapBytes(bytes);
+      node.start();
+    }
+    cluster.awaitHealthy();
+  }
+
   SimBranch branch(String name) {
     return client.branch(name);
   }

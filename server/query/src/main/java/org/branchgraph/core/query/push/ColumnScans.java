@@ -192,8 +192,10 @@ public final class ColumnScans {
               ? inheritedLimit
               : ownLimit;
       transaction.requireStillKept(view);
-      deadline.account().cover(PropColumnsWriter.HELD_BYTES_MAX, deadline);
-      boolean arrived = workers.compute(() -> writer.add(own, inherited, end));
+      writer.drawMemory(deadline);
+      boolean arrived =
+          workers.compute(
+              () -> writer.add(own, inherited, end) && (!end.isEmpty() || writer.endEntity()));
       ownEnd = arrived && !end.isEmpty() && end.equals(ownLimit) ? null : ownLimit;
       inheritedEnd =
           arrived && !end.isEmpty() && end.equals(inheritedLimit) ? null : inheritedLimit;
@@ -202,9 +204,7 @@ public final class ColumnScans {
       }
       reached = end;
       done = end.isEmpty();
-      if (done) {
-        writer.endEntity();
-      }
+
       return done ? writer.takeBatch() : null;
     }
 
@@ -269,7 +269,7 @@ public final class ColumnScans {
     private final Transaction transaction;
     private final BatchReader.Scan entities;
     private final PropColumnsWriter writer;
-    private final Deque<Page> read = new ArrayDeque<>();
+    private final Deque<PageCursor> read = new ArrayDeque<>();
 
     ByEntities(PropScan scan, Transaction transaction, BatchReader reader) {
       this.transaction = transaction;
@@ -284,22 +284,19 @@ public final class ColumnScans {
 
     @Override
     public @Nullable CellBatch step() {
-      transaction
-          .deadline()
-          .account()
-          .cover(PropColumnsWriter.HELD_BYTES_MAX, transaction.deadline());
+      writer.drawMemory(transaction.deadline());
       if (read.isEmpty()) {
-        read.addAll(entities.next());
+        entities.next().forEach(page -> read.add(PageCursor.of(page)));
       }
       workers.run(
           () -> {
-            while (!read.isEmpty() && !writer.isFull()) {
-              writer.add(
-                  PageCursor.of(read.remove()), PageCursor.of(Pages.EMPTY), ByteString.EMPTY);
-              writer.endEntity();
+            while (!read.isEmpty()
+                && writer.add(read.element(), PageCursor.of(Pages.EMPTY), ByteString.EMPTY)
+                && writer.endEntity()) {
+              read.remove();
             }
           });
-      return writer.isFull() || isDone() ? writer.takeBatch() : null;
+      return writer.isFull() || !read.isEmpty() || isDone() ? writer.takeBatch() : null;
     }
   }
 }

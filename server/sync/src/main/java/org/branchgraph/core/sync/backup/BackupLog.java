@@ -3,7 +3,6 @@ package org.branchgraph.core.sync.backup;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.HexFormat;
-import java.util.List;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
@@ -16,6 +15,9 @@ public final class BackupLog {
   private static final CatalogTable<BackupContents> TABLE =
       new CatalogTable<>("backup", BackupContents.parser());
   private static final int BACKUPS_KEPT = 32;
+
+  /** Each record lists all branches, and the next backup needs the room more. */
+  private static final int BACKUPS_KEPT_MIN = 4;
 
   private BackupLog() {}
 
@@ -46,8 +48,8 @@ public final class BackupLog {
     if (update.get(TABLE, key(stamp)) != null) {
       throw UNAVAILABLE.because("another backup has just taken the same stamp; try again");
     }
-    List.copyOf(update.unguarded().rows(TABLE, "").keySet()).reversed().stream()
-        .skip(BACKUPS_KEPT - 1)
+    update.unguarded().keys(TABLE).reversed().stream()
+        .skip((update.isShortOfRoom() ? BACKUPS_KEPT_MIN : BACKUPS_KEPT) - 1)
         .filter(old -> !old.equals(key(since)))
         .forEach(old -> update.remove(TABLE, old));
     update.put(TABLE, key(stamp), contents);

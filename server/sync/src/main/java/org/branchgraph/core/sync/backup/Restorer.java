@@ -116,6 +116,7 @@ public record Restorer(
       throw INVALID_ARGUMENT.because(
           "a sync into '" + origin + "/' is unfinished; apply the rest of its files first");
     }
+    update.markAsTransfer();
     ManifestReader backup = new ManifestReader(update.unguarded(), origin, manifests);
     long now = clock.now();
     RestoreResult.Builder restored = RestoreResult.newBuilder();

@@ -119,7 +119,7 @@ public final class Carrier {
   private Carried cutAndDeliver(Caller caller, SendChunksRequest request, Deadline deadline) {
     long began = lane.nanos();
     List<CutChunk> cut =
-        api.call(SyncSourceGrpc.getCutChunksMethod(), caller, request.getCut(), deadline)
+        api.callWithin(SyncSourceGrpc.getCutChunksMethod(), caller, request.getCut(), deadline)
             .getChunksList();
     try (Account account = heap.open()) {
       account.take(2 * cut.stream().mapToLong(CutChunk::getSerializedSize).sum(), deadline);
@@ -204,7 +204,8 @@ public final class Carrier {
       Caller caller, ApplyRequest shell, List<ByteString> chunks, Deadline deadline) {
     ApplyRequest request = shell.toBuilder().clearChunks().addAllChunks(chunks).build();
     return Carried.newBuilder()
-        .setApplied(api.call(SyncTargetGrpc.getApplyChunksMethod(), caller, request, deadline))
+        .setApplied(
+            api.callWithin(SyncTargetGrpc.getApplyChunksMethod(), caller, request, deadline))
         .build();
   }
 

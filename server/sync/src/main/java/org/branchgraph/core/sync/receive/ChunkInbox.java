@@ -36,6 +36,7 @@ import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Footprint;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
@@ -62,6 +63,9 @@ public final class ChunkInbox {
 
   private static final long RECEIVE_MILLIS_MIN = 10_000;
   private static final long JOIN_MILLIS = 600_000;
+
+  /** A chunk's run, which may have hundreds of labels, is parsed here and again in the catalog. */
+  private static final int RUN_COPIES = 2;
 
   private record Parcel(Chunk chunk, ByteString bytes, String label) {}
 
@@ -93,7 +97,7 @@ public final class ChunkInbox {
   }
 
   public ApplyResult apply(String origin, ApplyRequest request, Deadline deadline) {
-    List<Parcel> parcels = open(origin, request);
+    List<Parcel> parcels = open(origin, request, deadline);
     List<Run> runs = parcels.stream().map(each -> each.chunk().getRun()).distinct().toList();
     Set<Run> whole =
         parcels.stream()
@@ -266,7 +270,7 @@ public final class ChunkInbox {
     return store(arrival, new Parcel(ChunkFormat.read(bytes, label), bytes, label), deadline);
   }
 
-  private static List<Parcel> open(String origin, ApplyRequest request) {
+  private static List<Parcel> open(String origin, ApplyRequest request, Deadline deadline) {
     if (request.getChunksCount() > CHUNKS_MAX) {
       throw INVALID_ARGUMENT.because("one call may carry 1,024 chunks; send them in several");
     }
@@ -286,7 +290,10 @@ public final class ChunkInbox {
       }
       BranchNames.check("mirror", Runs.mirrorName(origin, chunk.getRun()));
       parcels.add(new Parcel(chunk, bytes, label));
+      deadline.account().reserve(RUN_COPIES * Footprint.of(chunk.getRun()), deadline);
     }
+    // Each chunk is written on an account of its own, which must not wait behind this one.
+    deadline.account().resign();
     return parcels;
   }
 
@@ -308,7 +315,7 @@ public final class ChunkInbox {
       ChunkReceipt receipt =
           writable
               ? new RunWriter(catalog, router, reader, lookups, arrival.catalog(), delivery)
-                  .write(span, cargo, deadline)
+                  .write(span, cargo, account, deadline)
               : spoolOf(arrival, deadline).put(chunk, parcel.bytes());
       return Optional.of(new Stored(arrival, receipt));
     }

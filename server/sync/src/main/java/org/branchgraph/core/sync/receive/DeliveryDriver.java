@@ -145,26 +145,10 @@ public final class DeliveryDriver {
     return result.build();
   }
 
-  /** Labels that this cluster has no room for must fail only the syncs that bring them. */
+  /** A run's row in the catalog is larger than what it leaves there, so this needs no room. */
   private boolean publish() {
-    Predicate<Arrival> isComplete =
-        each -> each.isWritable() && Arrival.gaps(each.written()).isEmpty();
-    try {
-      return publish(unstuck(isComplete));
-    } catch (Failure failure) {
-      if (failure.kind() != INVALID_ARGUMENT
-          || some(isComplete.and(this::bringsOthersLabels)).isEmpty()) {
-        throw failure;
-      }
-      return publish(unstuck(isComplete.and(each -> !bringsOthersLabels(each))));
-    }
-  }
-
-  private boolean bringsOthersLabels(Arrival arrival) {
-    return arrival.run().getLabelsCount() > 0 && !awaited.contains(arrival.run().getBranch());
-  }
-
-  private boolean publish(List<Arrival> complete) {
+    List<Arrival> complete =
+        unstuck(each -> each.isWritable() && Arrival.gaps(each.written()).isEmpty());
     if (complete.isEmpty()) {
       return false;
     }
@@ -370,7 +354,8 @@ public final class DeliveryDriver {
       Span span = missing.removeLast();
       try (Account account = heap.open()) {
         Cutter.Cut cut = cutter.cut(span, CHUNK_RECORDS, deadline.chargedTo(account));
-        ChunkReceipt receipt = writer.write(cut.span(), PackedCargo.of(cut.cargo()), deadline);
+        ChunkReceipt receipt =
+            writer.write(cut.span(), PackedCargo.of(cut.cargo()), account, deadline);
         stored.add(Optional.of(new ChunkInbox.Stored(arrival, receipt)));
         if (!cut.span().equals(span)) {
           missing.add(Spans.between(cut.span().getTo(), span.getTo()));

@@ -60,6 +60,7 @@ public final class DeliveryTransitions {
       Rpc rpc, Clock clock, Caller caller, Catalog.Update update, int layers) {
     this.caller = caller;
     this.update = update;
+    update.markAsTransfer();
     now = clock.now();
     retained = new Retained(update.unguarded());
     histories = new HeardHistories(update);

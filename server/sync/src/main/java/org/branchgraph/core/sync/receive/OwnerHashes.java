@@ -28,7 +28,8 @@ import org.branchgraph.core.sync.lineage.Runs;
  */
 final class OwnerHashes {
   /**
-   * @param published versions up to this stamp are those that the run replaces
+   * @param published versions up to this stamp are those that the run replaces, {@linkplain
+   *     #addDigests digested}
    * @param sampled as in the cargo
    * @param ownOnly whether the stored hashes leave out what the layer inherits
    * @param isWhole whether the chunk has all of a key's owner
@@ -42,6 +43,10 @@ final class OwnerHashes {
     /** Whether the source's figure counts the inherited value that this newest version replaces. */
     private boolean probes(Version newest) {
       return !sampled || Probes.includes(newest, stops.getLast());
+    }
+
+    private boolean isPublished(Version version) {
+      return version.getStamp() <= published;
     }
 
     /** In order, all keys that the pass may ask for. */
@@ -98,6 +103,21 @@ final class OwnerHashes {
     }
   }
 
+  /** Copies published versions, with each owned record's hash in place of its value. */
+  static void addDigests(Page published, PageWriter digests) {
+    for (PageCursor record = PageCursor.of(published); record.valid(); record.next()) {
+      if (record.part().isOwned()) {
+        Version.Builder digest = Version.newBuilder().setKey(record.key()).setStamp(record.stamp());
+        if (record.isLive()) {
+          digest.setValue(Sum.of(record.key(), RecordChange.valueOf(record.version())).toBytes());
+        }
+        digests.add(digest.build());
+      } else {
+        digests.add(record);
+      }
+    }
+  }
+
   /** The keys without repeats, and after each owner's, that of its hash. */
   static List<ByteString> withHashes(List<ByteString> owned) {
     List<ByteString> keys = new ArrayList<>(2 * owned.size());
@@ -119,7 +139,10 @@ final class OwnerHashes {
     Sum atSource = probed ? inherited.apply(key) : Sum.ZERO;
     Sum here = terms.ownOnly() ? Sum.ZERO : inherited.apply(key);
     for (Version version : oldestFirst) {
-      Sum next = Sum.of(key, RecordChange.valueOf(version));
+      Sum next =
+          terms.isPublished(version)
+              ? Sum.parse(version.getValue())
+              : Sum.of(key, RecordChange.valueOf(version));
       boolean hides =
           terms.ownOnly() && !version.hasValue() && !inherited.apply(key).equals(Sum.ZERO);
       Sum nextHere = hides ? Sum.of(key, OwnHashes.HIDDEN) : next;

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.branchgraph.api.Run;
 import org.branchgraph.core.catalog.Branch;
@@ -110,12 +111,16 @@ final class RunWriter {
     return base;
   }
 
-  /** Leaves the hash of an owner that the span cuts to {@link #finish}. */
-  ChunkReceipt write(Span span, PackedCargo cargo, Deadline deadline) {
+  /**
+   * Leaves the hash of an owner that the span cuts to {@link #finish}.
+   *
+   * @param account pays for the values that the records replace, which may be far larger than they
+   */
+  ChunkReceipt write(Span span, PackedCargo cargo, Account account, Deadline deadline) {
     Page records = cargo.records();
     if (records.getCount() > 0) {
-      Page versions = isFounding() ? records : withPublished(records, deadline);
-      OwnerHashes owners = hash(span, versions, cargo.terms().getSampled(), deadline);
+      Page versions = isFounding() ? records : withPublished(records, account, deadline);
+      OwnerHashes owners = hash(span, versions, cargo.terms().getSampled(), account, deadline);
       if (!cargo.terms().getRecut() && !owners.steps.equals(cargo.hashSteps())) {
         throw mismatch(deadline);
       }
@@ -135,7 +140,8 @@ final class RunWriter {
         .build();
   }
 
-  private OwnerHashes hash(Span span, Page versions, boolean sampled, Deadline deadline) {
+  private OwnerHashes hash(
+      Span span, Page versions, boolean sampled, Account account, Deadline deadline) {
     boolean cutsFirst = ChunkBounds.cutsOwner(span.getFrom());
     boolean cutsLast = ChunkBounds.cutsOwner(span.getTo());
     ByteString from = span.getFrom();
@@ -147,17 +153,44 @@ final class RunWriter {
         new OwnerHashes.Terms(
             run.getStopsList(), published, sampled, branch.getOwnHashes(), isWhole);
 
-    Map<ByteString, Sum> below = new HashMap<>();
-    if (!inherited.layers().isEmpty()) {
-      List<ByteString> keys = router.inBackground(() -> terms.inheritedKeys(versions));
-      Iterator<@Nullable ByteString> values = lookups.values(inherited, keys, deadline);
-      for (ByteString key : keys) {
-        ByteString value = values.next();
-        below.put(key, Keys.part(key) == Part.OWNER_HASH ? Sum.parse(value) : Sum.of(key, value));
-      }
-    }
+    Map<ByteString, Sum> below =
+        inherited.layers().isEmpty()
+            ? Map.of()
+            : paidBy(
+                account,
+                () ->
+                    inheritedSums(
+                        router.inBackground(() -> terms.inheritedKeys(versions)),
+                        account,
+                        deadline));
     return router.inBackground(
         () -> new OwnerHashes(terms, versions, key -> below.getOrDefault(key, Sum.ZERO)));
+  }
+
+  private Map<ByteString, Sum> inheritedSums(
+      List<ByteString> keys, Account account, Deadline deadline) {
+    Map<ByteString, Sum> sums = new HashMap<>();
+    Iterator<@Nullable ByteString> values = lookups.values(inherited, keys, account, deadline);
+    for (ByteString key : keys) {
+      ByteString value = values.next();
+      sums.put(key, Keys.part(key) == Part.OWNER_HASH ? Sum.parse(value) : Sum.of(key, value));
+    }
+    return sums;
+  }
+
+  /**
+   * For reads of which only hashes are kept. Chunks that have a turn may wait for memory, so one
+   * that waits for a turn holds neither the reads' memory nor the first place in line.
+   */
+  private static <T> T paidBy(Account account, Supplier<T> reads) {
+    long before = account.used();
+    account.resign();
+    try {
+      return reads.get();
+    } finally {
+      account.giveBack(account.used() - before);
+      account.resign();
+    }
   }
 
   private List<Version> counted(List<Version> stored, Deadline deadline) {
@@ -232,15 +265,19 @@ final class RunWriter {
             .clearSuperseded()
             .build();
     for (Span span = Spans.all(); span != null; ) {
-      Page page = readPage(unpublished, span, deadline);
-      writer.remove(
-          Lists.transform(Pages.versions(page), each -> each.toBuilder().clearValue().build()),
-          deadline);
-      boolean more =
-          VersionTrail.of(Pages.versions(page)).stream()
-              .map(VersionTrail::versions)
-              .anyMatch(LongTrail::isCutShort);
-      span = more ? span : Spans.after(span, page);
+      try (Account account = reader.layers().heap().open()) {
+        Page page = readPage(unpublished, span, deadline.chargedTo(account));
+        // The removal may wait for another node's memory.
+        account.resign();
+        writer.remove(
+            Lists.transform(Pages.versions(page), each -> each.toBuilder().clearValue().build()),
+            deadline);
+        boolean more =
+            VersionTrail.of(Pages.versions(page)).stream()
+                .map(VersionTrail::versions)
+                .anyMatch(LongTrail::isCutShort);
+        span = more ? span : Spans.after(span, page);
+      }
     }
     new LayerWriter(router, branch.getId(), delivery.getEpoch() + 1).fence(deadline);
   }
@@ -327,11 +364,21 @@ final class RunWriter {
     return hashes;
   }
 
-  /** Puts each owned record's published version before those sent, and adds its owner's hash. */
-  private Page withPublished(Page sent, Deadline deadline) {
+  /**
+   * Puts each owned record's published version, as a digest, before those sent, and adds its
+   * owner's hash.
+   */
+  private Page withPublished(Page sent, Account account, Deadline deadline) {
     List<Span> spans = Lists.transform(OwnerHashes.withHashes(ownedKeys(sent)), Spans::of);
     ScanSpec spec = history(base.top().settledAt(), published).addStops(published).build();
-    List<Page> pages = lookups.inTurn(() -> lookups.pages(spec, spans, deadline));
+    List<Page> pages =
+        paidBy(
+            account,
+            () ->
+                lookups.inTurn(
+                    () ->
+                        lookups.pages(
+                            spec, spans, OwnerHashes::addDigests, deadline.chargedTo(account))));
     PageWriter all = new PageWriter(Math.toIntExact(Pages.bytes(pages) + sent.bytes()));
     PageCursor next = PageCursor.of(sent);
     for (Page page : pages) {

@@ -1,0 +1,130 @@
+package org.branchgraph.core.catalog;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import com.google.protobuf.ByteString;
+import java.util.Set;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Footprint;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a catalog takes of each node's heap, in bytes. The rows of all tables count toward one
+ * limit. Users stop well below it, so that what they have stored can still be backed up and synced.
+ *
+ * @param stored by all rows, apart from receipts, whose number is bounded
+ * @param ofTransfers the part of that which syncs and backups have added
+ * @param reserved what backups may come to need for these branches and labels
+ */
+record CatalogRoom(long stored, long ofTransfers, long reserved) {
+  static final CatalogRoom EMPTY = new CatalogRoom(0, 0, 0);
+
+  /** For whom an update adds to the catalog. Later ones are refused sooner. */
+  enum Claimant {
+    /** Deletions, recovery and the cluster's own work, which are never refused. */
+    UPKEEP,
+    /** Syncs, backups, merges and tokens, which must work when users have filled their share. */
+    TRANSFER,
+    /** A transfer that adds a branch, which will need room for its own backups. */
+    NEW_LAYER,
+    USER
+  }
+
+  /** A member of the catalog's group holds each row twice, in maps with a hash of each. */
+  private static final int BYTES_PER_ROW = 400;
+
+  private static final int COPIES = 2;
+
+  /** The pins of four backups and of one that is under way, and the branch's part in their logs. */
+  private static final int RESERVE_PER_NAME = 4500;
+
+  private static final Set<String> OF_TRANSFERS =
+      Set.of("backup", "sent", "sweeps-recorded", "delivery", "chunk", "copy", "copyof");
+
+  /** Their rows grow tenfold when they are parsed, and are seldom read. */
+  private static final Set<String> KEPT_AS_BYTES = Set.of("labels", "backup");
+
+  static boolean keepsParsed(CatalogTable<?> table) {
+    return !KEPT_AS_BYTES.contains(table.name());
+  }
+
+  /** After one row has changed. Null stands for no row. */
+  CatalogRoom with(String path, @Nullable ByteString before, @Nullable ByteString after) {
+    String table = path.substring(0, path.indexOf('/'));
+    if (table.equals(ChangeReceipts.TABLE.name())) {
+      return this;
+    }
+    long more = weight(table, path, after) - weight(table, path, before);
+    boolean isOfTransfer =
+        OF_TRANSFERS.contains(table)
+            || (table.equals(CatalogTable.PINS.name())
+                && Pins.isOwnedBy(path.substring(table.length() + 1), Pins.SYNC));
+    return new CatalogRoom(
+        stored + more,
+        ofTransfers + (isOfTransfer ? more : 0),
+        reserved + reserve(table, after) - reserve(table, before));
+  }
+
+  private static long weight(String table, String path, @Nullable ByteString row) {
+    return row == null
+        ? 0
+        : BYTES_PER_ROW
+            + (long) COPIES * (path.length() + row.size())
+            + (KEPT_AS_BYTES.contains(table) ? 0 : Footprint.of(row));
+  }
+
+  private static long reserve(String table, @Nullable ByteString row) {
+    if (row == null) {
+      return 0;
+    } else if (table.equals(BranchLabels.TABLE.name())) {
+      // A plan and a restore hold all labels in parsed form, but not all the time.
+      return Footprint.of(row) / 4 * 3 + row.size();
+    }
+    return table.equals(CatalogTable.NAMES.name()) ? RESERVE_PER_NAME : 0;
+  }
+
+  /** With the reserve, of which transfers have used some. */
+  private long claimed() {
+    return stored + Math.max(0, reserved - ofTransfers);
+  }
+
+  private static long limit(long heapBytes) {
+    return heapBytes / 8 * 3;
+  }
+
+  private static long usersLimit(long heapBytes) {
+    return limit(heapBytes) / 4 * 3;
+  }
+
+  /** Whether the rows alone take more than the users' share. */
+  boolean isTight(long heapBytes) {
+    return stored > usersLimit(heapBytes);
+  }
+
+  /** Throws if the step to this room goes beyond the claimant's limit. Shrinking is always fine. */
+  void requireAllowed(CatalogRoom before, Claimant claimant, long heapBytes) {
+    long limit = limit(heapBytes);
+    if (claimant == Claimant.UPKEEP) {
+      return;
+    } else if (claimant == Claimant.USER) {
+      if (claimed() > usersLimit(heapBytes) && claimed() > before.claimed()) {
+        throw full(
+            "branches, tags, labels, rules and writers may together take %s MiB of it"
+                .formatted(usersLimit(heapBytes) >> 20),
+            "remove some");
+      }
+    } else if (stored > before.stored
+        && (claimant == Claimant.NEW_LAYER ? claimed() : stored) > limit) {
+      throw full(
+          "it may take %s MiB, with what syncs and backups keep".formatted(limit >> 20),
+          "remove branches, labels or rules, forget partners and sets that wait (`partner list`)");
+    }
+  }
+
+  private static Failure full(String limit, String remedy) {
+    return INVALID_ARGUMENT.because(
+        ("the catalog is full: on nodes with this heap %s. A deleted branch counts in part until it"
+                + " is purged or a retention has passed; %s, or give the nodes larger heaps")
+            .formatted(limit, remedy));
+  }
+}

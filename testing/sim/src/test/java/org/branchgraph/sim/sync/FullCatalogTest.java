@@ -1,0 +1,179 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.branchgraph.api.ErrorCode.INVALID_ARGUMENT;
+import static org.branchgraph.sim.client.ClientError.codeOf;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.branchgraph.api.BranchRulesGrpc;
+import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.ChangeRuleRequest;
+import org.branchgraph.api.ForkRequest;
+import org.branchgraph.api.LabelSet;
+import org.branchgraph.api.Rule;
+import org.branchgraph.api.SetLabelsRequest;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimSpec;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Every node holds the whole catalog in its heap, so all its tables share one limit. */
+class FullCatalogTest {
+  private static final long HEAP_BYTES = 16 << 20;
+  private static final SimSpec SPEC = SimSpec.of(1);
+  private static final Map<String, String> MANY_LABELS =
+      IntStream.range(0, 500).boxed().collect(Collectors.toMap(i -> "p" + i, i -> "" + i % 100));
+
+  /** Each adds the item with a number. */
+  enum Filling {
+    FORKS((site, i) -> fork(site, "s" + i + "-", 20, Map.of())),
+    LABELS((site, i) -> fork(site, "s" + i + "-", 2, MANY_LABELS)),
+    TAGS(FullCatalogTest::addTag),
+    RULES(FullCatalogTest::addRule),
+    WRITERS(FullCatalogTest::addWriters);
+
+    @SuppressWarnings("ImmutableEnumChecker") // The lambdas have no state.
+    final ObjIntConsumer<Site> add;
+
+    Filling(ObjIntConsumer<Site> add) {
+      this.add = add;
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void whatUsersCanStoreIsBackedUpAgainAndAgainAndRestoredOnTheSameHeap(Filling filling) {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          pair.source.restartWithHeap(HEAP_BYTES);
+          pair.target.restartWithHeap(HEAP_BYTES);
+          pair.source.populate("main", "r", 3);
+          fill(pair.source, filling);
+
+          for (int night = 0; night < 5; night++) {
+            pair.pump.backup(List.of("*"), 0, _ -> {}, (_, _) -> {});
+          }
+          pair.source.restoreInto(pair.target);
+
+          assertThat(pair.target.branchNames()).isEqualTo(pair.source.branchNames());
+          assertThat(pair.target.digest("main")).isEqualTo(pair.source.digest("main"));
+        });
+  }
+
+  @Test
+  void anOverfullCatalogStartsAndShrinks() {
+    Seeds.run(
+        1,
+        world -> {
+          Site site = new Site(world, SPEC);
+          fork(site, "s", 200, MANY_LABELS);
+          site.restartWithHeap(HEAP_BYTES);
+
+          assertThat(codeOf(() -> site.branch("main").fork("wet"))).isEqualTo(INVALID_ARGUMENT);
+          assertThatThrownBy(() -> site.restoredAs("heir"))
+              .hasMessageContaining("a node with this heap has for one request");
+          site.client.protect("s0", "olga");
+          for (int i = 1; i < 200; i++) {
+            var request = SetLabelsRequest.newBuilder().setBranch("s" + i);
+            site.client.call(
+                BranchesGrpc.getSetLabelsMethod(),
+                request.addAllRemove(MANY_LABELS.keySet()).build());
+          }
+
+          assertThat(site.branch("main").fork("wet").name()).isEqualTo("wet");
+        });
+  }
+
+  @Test
+  void setsThatWaitForTheirBaseStopAtTheLimitAndCanBeGivenUp() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          pair.target.restartWithHeap(HEAP_BYTES);
+          pair.source.populate("main", "r", 3);
+          long monday = pair.export(0, 0, "main").stamp();
+          pair.source.populate("main", "t", 3);
+          fork(pair.source, "s", 150, MANY_LABELS);
+          List<ByteString> tuesday = pair.export(monday, 0, "*").chunks();
+
+          assertThatThrownBy(() -> pair.apply(tuesday)).hasMessageContaining("the catalog is full");
+          pair.target.forgetPartners();
+
+          pair.sync(0, "main", "s0");
+          pair.assertMirrored("main", "s0");
+        });
+  }
+
+  @Test
+  void labelsThatThePartnerRefusesStopNoOtherSyncAndNoneOnceTheyAreRemoved() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          pair.target.restartWithHeap(HEAP_BYTES);
+          fill(pair.target, Filling.RULES);
+          fork(pair.source, "s", 50, MANY_LABELS);
+
+          assertThatThrownBy(() -> pair.sync(0, "*")).hasMessageContaining("the catalog is full");
+          pair.sync(0, "main");
+          for (int i = 0; i < 50; i++) {
+            var request = SetLabelsRequest.newBuilder().setBranch("s" + i);
+            pair.source.client.call(
+                BranchesGrpc.getSetLabelsMethod(),
+                request.addAllRemove(MANY_LABELS.keySet()).build());
+          }
+          pair.sync(0, "*");
+
+          pair.assertMirrored("main", "s0", "s49");
+        });
+  }
+
+  private static void fill(Site site, Filling filling) {
+    assertThatThrownBy(() -> IntStream.range(0, 10_000).forEach(i -> filling.add.accept(site, i)))
+        .hasMessageContaining("the catalog is full");
+  }
+
+  static void fork(Site site, String prefix, int count, Map<String, String> labels) {
+    ForkRequest.Builder request = site.branch("main").forkRequest();
+    LabelSet set = LabelSet.newBuilder().putAllLabels(labels).build();
+    IntStream.range(0, count).forEach(i -> request.addNames(prefix + i).putLabels(prefix + i, set));
+    site.client.call(BranchesGrpc.getForkWithLabelsMethod(), request.build());
+  }
+
+  /** Labels take most of the room, since thousands of tags would take long. */
+  private static void addTag(Site site, int number) {
+    if (number == 0) {
+      fork(site, "s", 68, MANY_LABELS);
+    }
+    site.tag("main", number + "t".repeat(400), 0);
+  }
+
+  private static void addRule(Site site, int number) {
+    String branch = "ruled" + number / 8;
+    if (number % 8 == 0) {
+      site.branch("main").fork(branch);
+    }
+    String query = "MATCH (r:Reach) WHERE r.code = '%s' RETURN r".formatted("x".repeat(3800));
+    Rule.Builder rule = Rule.newBuilder().setName("r" + number).setQuery(query);
+    site.client.call(
+        BranchRulesGrpc.getChangeRuleMethod(),
+        ChangeRuleRequest.newBuilder().setBranch(branch).setCreate(rule).build());
+  }
+
+  private static void addWriters(Site site, int number) {
+    site.branch("main").fork("guarded" + number);
+    site.client.protect(
+        "guarded" + number,
+        IntStream.range(0, 2000).mapToObj(i -> "user" + i).toArray(String[]::new));
+  }
+}
