@@ -1,5 +1,10 @@
 package org.branchgraph.core.collector;
 
+import org.jspecify.annotations.Nullable;
+import org.branchgraph.core.collector.mark.ForkWrites;
+import java.util.stream.Stream;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import java.util.Iterator;
@@ -14,7 +19,7 @@ import org.branchgraph.core.collector.sweep.Advice;
 import org.branchgraph.core.shard.route.Router;
 
 /** Passes on what a mark says of one branch, looking up the ids as they are wanted. */
-record MarkAdvice(Router router, Mark source, Suspects suspects, int namesAtOnce, StepTimes times)
+record MarkAdvice(Router router, Mark source, Suspects suspects, @Nullable ForkWrites forks, int namesAtOnce, StepTimes times)
     implements Advice {
   @Override
   public Iterator<String> seeds() {
@@ -34,6 +39,11 @@ record MarkAdvice(Router router, Mark source, Suspects suspects, int namesAtOnce
   @Override
   public List<String> unmarkedOf(List<String> ids) {
     return source.unmarked(suspects.layer(), ids);
+  }
+
+  @Override
+  public ListMultimap<Integer, String> writtenByForks(Stream<String> ids) {
+    return forks == null ? ImmutableListMultimap.of() : forks.among(ids);
   }
 
   @Override

@@ -1,5 +1,8 @@
 package org.branchgraph.core.collector;
 
+import java.util.stream.Collectors;
+import java.util.Set;
+import org.branchgraph.core.collector.mark.ForkWrites;
 import static java.util.Objects.requireNonNull;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
@@ -103,6 +106,11 @@ final class PassRun {
   private BooleanSupplier deposed = () -> false;
   private boolean gaveWay;
   private long beganNanos;
+  private long markBegan;
+
+  /** Only their sweeps look for forks, which takes a walk over all branches. */
+  private Set<Integer> parents = Set.of();
+
   private long fenceMillis;
   private int repeatedSweeps;
   private long oldestSnapshot = Long.MAX_VALUE;
@@ -271,6 +279,7 @@ final class PassRun {
     try (Mark mark =
         new Mark(rpc, catalog, clock, router, heap, staffing, times, scope.setDryRun(isDryRun()))) {
       long began = lane.nanos();
+      markBegan = clock.now();
       mark.run(progress -> noteProgress(progress, mark.workerAddresses(), report));
       report.setMarkSeconds(secondsSince(began)).clearMarkingNodes();
       visitAll(mark, report, visitor);
@@ -292,6 +301,8 @@ final class PassRun {
         !(lot = times.get(Step.LIST, () -> mark.nextSuspects(budget.listBytes()))).isEmpty(); ) {
       report.setBranches(report.getBranches() + lot.size());
       oldestSnapshot = clock.now();
+      CatalogView view = catalog.view();
+      parents = lane.offload(() -> view.branches().map(Branch::getParent).collect(Collectors.toSet())).await();
       visitAll(mark, lot, report, visitor, failures);
     }
     if (!failures.isEmpty()) {
@@ -329,7 +340,11 @@ final class PassRun {
   private @Nullable Failure visit(
       Mark mark, Suspects suspects, BiConsumer<Branch, Advice> visitor) {
     Branch branch = liveBranch(suspects.layer());
-    Advice advice = new MarkAdvice(router, mark, suspects, budget.namesAtOnce(), times);
+    ForkWrites forks =
+        branch != null && (branch.getParent() == 0 || parents.contains(branch.getId()))
+            ? new ForkWrites(router, catalog, suspects, markBegan)
+            : null;
+    Advice advice = new MarkAdvice(router, mark, suspects, forks, budget.namesAtOnce(), times);
     return branch == null || LoadJobs.isFilling(catalog.view(), branch)
         ? null
         : lane.start(() -> visitor.accept(branch, advice)).settle();

@@ -1,5 +1,8 @@
 package org.branchgraph.sim.collector;
 
+import java.util.stream.Stream;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -259,6 +262,11 @@ final class Scene {
     @Override
     public int seedCount() {
       return unmarked.size();
+    }
+
+    @Override
+    public ListMultimap<Integer, String> writtenByForks(Stream<String> ids) {
+      return ImmutableListMultimap.of();
     }
 
     @Override

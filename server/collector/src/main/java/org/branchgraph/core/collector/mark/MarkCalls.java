@@ -3,7 +3,7 @@ package org.branchgraph.core.collector.mark;
 import com.google.protobuf.Empty;
 import org.branchgraph.core.net.Method;
 
-/** The mark's calls. The first two go to a shard's slot, the others to a worker's control lane. */
+/** The mark's calls. The first three go to a shard's slot, the others to a worker's control lane. */
 final class MarkCalls {
   static final long TIMEOUT_MILLIS = 15_000;
 
@@ -14,6 +14,8 @@ final class MarkCalls {
       new Method<>("mark.scan", ScanRequest.parser(), ScanPage.parser());
   static final Method<NamesRequest, Names> NAMES =
       new Method<>("mark.names", NamesRequest.parser(), Names.parser());
+  static final Method<JournalRequest, JournalPage> JOURNAL =
+      new Method<>("mark.journal", JournalRequest.parser(), JournalPage.parser());
 
   static final Method<MarkPlan, Empty> BEGIN =
       new Method<>("mark.begin", MarkPlan.parser(), Empty.parser());

@@ -1,5 +1,6 @@
 package org.branchgraph.core.collector.mark;
 
+import org.branchgraph.core.shard.state.ChangedPositions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.branchgraph.core.collector.scan.VersionCursor.ID_OFFSET;
 
@@ -30,6 +31,8 @@ public final class ScanService {
   /** All workers end up waiting for the largest fork, and a longer queue would time out. */
   private static final int SCANS_MAX = 24;
 
+  private static final int POSITIONS_PER_PAGE = 50_000;
+
   private static final ScanPage BUSY = ScanPage.newBuilder().setBusy(true).build();
 
   private final Rpc rpc;
@@ -58,6 +61,7 @@ public final class ScanService {
   public void start() {
     rpc.serve(MarkCalls.SCAN, (shard, request) -> scanUnlessBusy(replicas.get(shard), request));
     rpc.serve(MarkCalls.NAMES, (shard, request) -> names(replicas.get(shard), request));
+    rpc.serve(MarkCalls.JOURNAL, (shard, request) -> journal(replicas.get(shard), request));
     rpc.lane().every(TIDY_MILLIS, this::tidy);
   }
 
@@ -123,6 +127,19 @@ public final class ScanService {
       caches.values().stream().filter(cache -> !cache.isCurrent()).forEach(ScanCache::close);
       caches.values().removeIf(cache -> !cache.isCurrent());
     }
+  }
+
+  private static JournalPage journal(Replica replica, JournalRequest request) {
+    replica.requireLeader();
+    replica.applyDecisions();
+    long closed = Math.max(request.getAfter(), replica.state().progress().getClosed());
+    ChangedPositions changes =
+        replica.changesInBackground(request.getAfter(), closed, POSITIONS_PER_PAGE);
+    return JournalPage.newBuilder()
+        .addAllPositions(Longs.asList(changes.positions()))
+        .setUntil(changes.until())
+        .setMore(changes.until() < closed)
+        .build();
   }
 
   private Names names(Replica replica, NamesRequest request) {

@@ -1,5 +1,7 @@
 package org.branchgraph.core.collector.sweep;
 
+import java.util.stream.Stream;
+import com.google.common.collect.ListMultimap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +18,9 @@ public interface Advice {
   Iterator<String> flagged();
 
   List<String> unmarkedOf(List<String> ids);
+
+  /** By fork, those of the ids that it may have written since the mark began. */
+  ListMultimap<Integer, String> writtenByForks(Stream<String> ids);
 
   /** With which other nodes can ask the same. Without it, this node makes all the surveys. */
   Optional<MarkPlan> mark();

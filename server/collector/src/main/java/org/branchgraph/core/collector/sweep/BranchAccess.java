@@ -76,6 +76,10 @@ public record BranchAccess(
             Math.clamp(catalog.rows(CatalogTable.NODES, "").size(), 1, shards), Crew.NODES_MAX);
   }
 
+  BranchAccess to(Branch other) {
+    return new BranchAccess(rpc, catalog, views, reader, heap, transactions, other);
+  }
+
   Lane lane() {
     return rpc.lane();
   }

@@ -1,5 +1,6 @@
 package org.branchgraph.core.collector.sweep;
 
+import java.util.Set;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -99,14 +100,20 @@ final class Round {
 
   /**
    * Tells the ids as they go, lifts the flags that are left, and returns those that were spared.
+   *
+   * @param claimed stay, with their components
    */
-  List<String> remove(List<Garbage> garbage, long fenced, Consumer<List<String>> removals) {
+  List<String> remove(List<Garbage> garbage, Set<String> claimed, long fenced, Consumer<List<String>> removals) {
+    List<Garbage> going =
+        claimed.isEmpty()
+            ? garbage
+            : offLane(() -> garbage.stream().filter(each -> membersOf(each).stream().noneMatch(claimed::contains)).toList());
     LongSet gone = new LongOpenHashSet();
     terms.times.run(
         Step.DELETE,
         () ->
             delete(
-                garbage,
+                going,
                 fenced,
                 removals.andThen(ids -> ids.forEach(id -> gone.add(Fingerprints.of(id))))));
     return terms.times.get(

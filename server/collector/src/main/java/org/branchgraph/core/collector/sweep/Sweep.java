@@ -1,5 +1,6 @@
 package org.branchgraph.core.collector.sweep;
 
+import java.util.Set;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
@@ -295,11 +296,16 @@ public final class Sweep {
       List<String> spared =
           round.remove(
               ready,
+              claimedByForks(ready.stream().flatMap(each -> Round.membersOf(each).stream())),
               fenced,
               removals.andThen(ids -> pass.setCollected(pass.getCollected() + ids.size())));
       passOver(spared.stream());
       pass.setRescued(pass.getRescued() + spared.size());
     }
+  }
+
+  private Set<String> claimedByForks(Stream<String> ids) {
+    return terms.times.get(Step.DELETE, () -> ForksClaims.among(ids, branch, advice, old));
   }
 
   /** Returns how many entities they have. */
@@ -380,6 +386,9 @@ public final class Sweep {
       deferredLarge = true;
     }
     BitSet rescued = (BitSet) doomed.clone();
+    if (!claimedByForks(survey.ids(doomed)).isEmpty()) {
+      doomed.clear();
+    }
     terms.times.run(Step.DELETE, () -> sweep.delete(fenced));
     rescued.andNot(doomed);
     pass.setCollected(pass.getCollected() + doomed.cardinality());
