@@ -23,6 +23,7 @@ Whatever goes by the catalog's copy instead is as safe as before: to it, a child
 
 **Cost.** One more read of a field for each use of the map. Only the third fix has a new call, which waits for cluster version 3, and is made only while the catalog is out of reach.
 
-**What is left.** If a node whose copy lacks the order leads another participant, and the gateway dies in mid-commit, that prepare keeps its locks until the catalog is back. It names the child only by its id, so the node has no parent to ask. `UnlistedSplitTest.soDoesOneWhoseLeaderHasNotHeardOfThePlanToSplit` is marked for that.
+**Fourth fix.** If a node whose copy lacked the order led another participant, and the gateway died in mid-commit, that prepare kept its locks until the catalog was back. It names the child only by its id, so the node had no parent to ask.
+The plan was to name the parent in every prepare. But the prepare names its layer, and the parent is one of that layer's shards. So a recovery that meets an unknown participant now asks the nodes of all of them, which needs no new field and costs commits nothing. `UnlistedSplitTest.soDoesOneWhoseLeaderHasNotHeardOfThePlanToSplit` had been marked as failing.
 
 **Test.** `PartitionReadsTest.aNodeThatIsCutOffReadsAShardWhoseSplitItsCatalogHasMissed`, and `UnlistedSplitTest`.

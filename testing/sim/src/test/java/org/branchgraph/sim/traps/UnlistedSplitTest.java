@@ -113,9 +113,6 @@ class UnlistedSplitTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "a prepare names the child only by its id, which that node's copy lacks",
-      failsWith = "the read beside the prepare")
   void soDoesOneWhoseLeaderHasNotHeardOfThePlanToSplit() {
     Stage.playOnce(
         stage -> {

@@ -169,6 +169,8 @@ public final class PrepareRecovery {
                 return;
               }
               try {
+                outcomes.findParticipants(
+                    kept == null ? request : kept.getRequest(), lane.deadline(TRY_MILLIS));
                 if (kept == null) {
                   learnFrom(keepers, parts);
                 } else {

@@ -63,6 +63,11 @@ public final class Outcomes {
     return stamp;
   }
 
+  /** Waits until the participants can be called, if that needs no catalog. */
+  public void findParticipants(CommitRequest request, Deadline deadline) {
+    router.findUnknown(request.getLayer(), request.getParticipantsList(), deadline);
+  }
+
   /** Settles a prepare that lists all participants. */
   public long settle(Prepared prepared, Deadline deadline) {
     CommitRequest request = prepared.getRequest();

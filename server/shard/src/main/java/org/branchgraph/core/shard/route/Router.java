@@ -175,6 +175,14 @@ public final class Router {
     }
   }
 
+  /** For shards of the layer that a prepare names, of whose split this node may not have heard. */
+  void findUnknown(int layer, List<Integer> shards, Deadline deadline) {
+    if (shards.stream().anyMatch(shard -> unlisted.withId(shard) == null)) {
+      map().shardsOf(layer).forEach(parent -> unlisted.suspectSplitOf(parent.getId()));
+      unlisted.search(deadline);
+    }
+  }
+
   private Promise<ReplicaStatus> askAnyReplica(int shard) {
     StatusRequest request = StatusRequest.getDefaultInstance();
     Deadline deadline = lane.deadline(FIRST_TRY_MILLIS);
