@@ -19,6 +19,7 @@ The same model found a deadlock. A node that had missed `retire --cancel` refuse
 **Cost.** A look at a set for each frame, not timed. A host that comes back needs a new certificate. A node of release 0.4.0 ignores the new fields, and refuses nobody.
 
 **Limits.** A retired node that still runs stays a member, since it may hold clients' transactions and must sign off. A host whose nodes never ran this release has no number on record.
+Shutting it out at its retirement would end those transactions and `retire --cancel`, and all nodes of a host share one key. So it would take a command of its own. `ShutOutNodesTest.aRetiredNodeThatRefusesToStopIsShutOut` is marked as expected to fail.
 
 **Clients.** They check only the authority and the host's name, and kept every address that they had learned. The plan to tell them the serial numbers was put off twice, since Python's gRPC library has no hook to look at a certificate before a call sends its token.
 The way out was to see that a stolen key passes the check of names only at its own host's address. So nodes now name the shut-out addresses, and both clients refuse to dial those. The list carries the catalog's version,

@@ -1,5 +1,6 @@
 package org.branchgraph.sim.control;
 
+import org.branchgraph.testing.KnownIssue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -171,6 +172,31 @@ class RevokedTokensTest {
           cluster.isolate(List.of(spare));
           admin.call(ClusterGrpc.getRetireNodeMethod(), retire.clearCancel().build());
           assertThatThrownBy(olga::revoke).hasMessageContaining("may still accept it: n3");
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "no message reaches the node, and weak reads must go on in a partition",
+      failsWith = "the revoked token's refusal")
+  void aNodeThatWasDeclaredLostButOnlyCutOffServesNoRevokedToken() {
+    Seeds.run(
+        1,
+        world -> {
+          SimCluster cluster = Outages.filled(world, 4);
+          SimNode node = Outages.offTheCatalog(cluster).getFirst();
+          SimClient admin = cluster.client(cluster.leaderOf(0));
+          SimUser otto = SimUser.create(admin, "otto", TokenRole.READER);
+          world.sleep(1000);
+          cluster.isolate(List.of(node));
+          RetireRequest.Builder retire = RetireRequest.newBuilder().setNode(node.name());
+          admin.call(ClusterGrpc.getRetireNodeMethod(), retire.setLost(true).build());
+          otto.revoke();
+
+          SimClient there = otto.via(List.of(node)).withTimeout(30_000);
+          Runnable status =
+              () -> there.call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance());
+          assertThat(codeOf(status)).as("the revoked token's refusal").isNotNull();
         });
   }
 

@@ -1,5 +1,6 @@
 package org.branchgraph.sim.control;
 
+import org.branchgraph.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -51,6 +52,23 @@ class ShutOutNodesTest {
           cancel(cluster, spare);
 
           assertThat(Checks.entities(cluster.client(spare).branch("main"))).isOne();
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a retired node is a member until it stops, so that it can sign off or be taken back",
+      failsWith = "answers to the retired key")
+  void aRetiredNodeThatRefusesToStopIsShutOut() {
+    Seeds.run(
+        1,
+        world -> {
+          SimCluster cluster = certified(world);
+          SimNode spare = Outages.addSpare(cluster);
+          cluster.retire(spare);
+          world.sleep(30_000);
+
+          assertThat(isAnswered(spare, cluster.node(0))).as("answers to the retired key").isFalse();
         });
   }
 

@@ -1,5 +1,7 @@
 package org.branchgraph.sim.traps;
 
+import java.util.Map;
+import org.branchgraph.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.client.ClientError.codeOf;
 
@@ -36,6 +38,29 @@ class UnheardOutagesTest {
           assertThat(IntStream.range(0, 3).mapToObj(i -> read.get(stage.gauge(i))))
               .extracting(gauge -> Objects.requireNonNull(gauge).getPropsList())
               .containsOnly(Objects.requireNonNull(read.get(stage.gauge(0))).getPropsList());
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "the commit's stamp may come from the lost shard, so its reads must stay unchanged",
+      failsWith = "a write of what that commit only read")
+  void itKeepsNoLockOnWhatItOnlyRead() {
+    Seeds.run(
+        1,
+        world -> {
+          WideStage stage = new WideStage(world, 3);
+          SimTransaction wide = stage.main.strong();
+          wide.get(stage.gauge(0));
+          stage.gaugesBut(0).forEach(id -> wide.set(id, Map.of("level", 2L)));
+          stage.freeze(2);
+          world.start(() -> codeOf(wide::commit));
+          world.sleep(100);
+          stage.gateway.crash();
+
+          assertThat(codeOf(() -> WideStage.setLevel(stage.elsewhere(10_000), stage.gauge(0), 1)))
+              .as("a write of what that commit only read")
+              .isNull();
         });
   }
 }
