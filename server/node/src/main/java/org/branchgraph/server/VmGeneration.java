@@ -160,6 +160,11 @@ final class VmGeneration {
     }
 
     @Override
+    public void proveGone(String node, Runnable ifGone) {
+      wire.proveGone(node, ifGone);
+    }
+
+    @Override
     public void listen(Listener listener) {
       wire.listen(listener);
     }

@@ -32,6 +32,8 @@ public final class RaftLog implements ReplicatedLog {
   private final GroupMember member;
   private final Lane lane;
   private final Runnable erase;
+  private final long lastIndexAtOpening;
+  private final long lastTermAtOpening;
   private @Nullable Promise<Done> destroyed;
   private boolean changing;
   private boolean givenUp;
@@ -42,7 +44,9 @@ public final class RaftLog implements ReplicatedLog {
   /**
    * @param erase erases the log of the member, once that is stopped; waits
    */
-  RaftLog(GroupMember member, Runnable erase) {
+  RaftLog(GroupMember member, Log entries, Runnable erase) {
+    lastIndexAtOpening = entries.lastIndex();
+    lastTermAtOpening = entries.termAt(lastIndexAtOpening);
     this.member = member;
     this.erase = erase;
     lane = member.driver().lane();
@@ -155,6 +159,11 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public void prepareToPromise() {
     member.promise(0);
+  }
+
+  @Override
+  public boolean hadAtOpening(long index) {
+    return index <= lastIndexAtOpening && member.raft().log().termAt(index) <= lastTermAtOpening;
   }
 
   @Override

@@ -217,12 +217,12 @@ public final class RaftReplication implements Replication, Closeable {
     GroupMember member = new GroupMember(self, entries, machine, host, driverOf(lane));
     if (opening == MemberStartup.BARRED) {
       member.stop();
-      return new RaftLog(member, () -> {});
+      return new RaftLog(member, entries, () -> {});
     }
     members.put(group, member);
     host.doubts().noteOpened(group);
     member.start(opening);
-    return new RaftLog(member, () -> erase(group, lane));
+    return new RaftLog(member, entries, () -> erase(group, lane));
   }
 
   @Override

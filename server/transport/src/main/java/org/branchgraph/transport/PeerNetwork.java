@@ -47,6 +47,11 @@ final class PeerNetwork implements Network {
   }
 
   @Override
+  public void proveGone(String node, Runnable ifGone) {
+    transport.proveGone(node, ifGone);
+  }
+
+  @Override
   public void listen(Listener listener) {
     this.listener = listener;
   }

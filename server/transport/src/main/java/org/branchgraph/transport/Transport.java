@@ -1,5 +1,7 @@
 package org.branchgraph.transport;
 
+import java.net.NetworkInterface;
+import java.net.InetAddress;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.net.HostAndPort;
@@ -184,6 +186,25 @@ public final class Transport implements AutoCloseable {
             ifRefused.run();
           } catch (IOException silent) {
             // It may be cut off.
+          }
+        });
+  }
+
+  /** A socket that shares its address and never listens is in no starting node's way. */
+  void proveGone(String node, Runnable ifGone) {
+    lookups.execute(
+        () -> {
+          InetSocketAddress place = resolve(node);
+          try (var socket = new java.net.Socket(Proxy.NO_PROXY)) {
+            // Some machines let a socket be bound to any address.
+            if (place.getAddress() instanceof InetAddress host
+                && (host.isLoopbackAddress() || NetworkInterface.getByInetAddress(host) != null)) {
+              socket.setReuseAddress(true);
+              socket.bind(place);
+              ifGone.run();
+            }
+          } catch (IOException taken) {
+            // Its process listens there.
           }
         });
   }

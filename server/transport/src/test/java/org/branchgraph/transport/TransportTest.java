@@ -71,6 +71,19 @@ class TransportTest {
   }
 
   @Test
+  void onlyAFreeAddressOfThisMachineProvesANodeGone() throws Exception {
+    Peer asker = start("one", freeAddress("127.0.0.1"));
+    Peer other = start("one", freeAddress("127.0.0.2"));
+    CountDownLatch gone = new CountDownLatch(1);
+
+    asker.transport.network().proveGone(other.address(), gone::countDown);
+    assertThat(gone.await(1, SECONDS)).as("a node that listens").isFalse();
+
+    asker.transport.network().proveGone(freeAddress("127.0.0.3"), gone::countDown);
+    gone.await();
+  }
+
+  @Test
   void framesOfAnySizeArriveInOrderAndAreAnswered() throws Exception {
     Peer a = startPatient();
     Peer b = startPatient();

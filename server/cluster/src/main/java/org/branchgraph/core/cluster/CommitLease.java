@@ -1,5 +1,6 @@
 package org.branchgraph.core.cluster;
 
+import org.branchgraph.core.shard.read.NodeLease;
 import static org.branchgraph.core.runtime.Done.DONE;
 import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 
@@ -20,15 +21,14 @@ import org.branchgraph.core.runtime.TimeLimits;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets this node's leaders take commits only within ten minutes of the catalog's last answer. So
- * nodes that are cut off stop by themselves, and a revival can wait for that ({@link LeaseStops}).
- * It lives on the control lane.
+ * Lets this node take commits and serve fresh reads only within ten minutes of the catalog's last
+ * answer. So nodes that are cut off stop by themselves, and a revival can wait for that ({@link
+ * LeaseStops}). It lives on the control lane.
  *
- * <p>A revival does not wait for a process that is gone. So one that starts takes up what is left
- * of its former lease only once every node that shares a shard with it has answered. None of those
- * has then been revived without it.
+ * <p>A revival does not wait for a process that is known to be gone. So one that starts takes up
+ * what is left of its former lease only with its {@link PeerConsent}.
  */
-public final class CommitLease implements Presence {
+public final class CommitLease implements Presence, NodeLease {
   public static final long MILLIS = TimeLimits.MILLIS.commitLease();
 
   private static final long RENEWAL_MILLIS = TimeLimits.MILLIS.leaseRenewal();
@@ -40,12 +40,13 @@ public final class CommitLease implements Presence {
   private record End(long nanos, long wall) {}
 
   private final Lane lane;
-  private final Rpc rpc;
+  private final PeerConsent peers;
   private final String self;
   private final NodeState state;
   private final Catalog catalog;
   private final ClusterClock clock;
   private volatile @Nullable End end;
+  private volatile long endStamp;
   private final AtomicLong returns = new AtomicLong();
 
   /** It outlasts a removal of the row whose answer is lost. */
@@ -53,10 +54,10 @@ public final class CommitLease implements Presence {
 
   private Promise<Done> wanted = new Promise<>();
 
-  CommitLease(NodeParts parts) {
+  CommitLease(NodeParts parts, PeerConsent peers) {
     lane = parts.rpc().lane();
-    rpc = parts.rpc();
-    self = rpc.self();
+    this.peers = peers;
+    self = parts.rpc().self();
     state = new NodeState(parts.store());
     catalog = parts.catalog().on(lane);
     clock = parts.clock();
@@ -88,12 +89,18 @@ public final class CommitLease implements Presence {
   }
 
   /** As {@link #require}. A lease that has lapsed is renewed as soon as anybody asks. */
-  boolean isHeld(long nanos) {
+  @Override
+  public boolean isHeld(long nanos) {
     if (end instanceof End limit && nanos < limit.nanos() && clock.wall() < limit.wall()) {
       return true;
     }
     inquire();
     return false;
+  }
+
+  @Override
+  public long endStamp() {
+    return endStamp;
   }
 
   @Override
@@ -108,9 +115,10 @@ public final class CommitLease implements Presence {
 
   private void keepRenewing() {
     while (true) {
+      boolean stamped = clock.isAgreed();
       boolean renewed = lane.start(this::renew).settle() == null;
       wanted = new Promise<>();
-      wanted.endsBy(lane.deadline(renewed ? RENEWAL_MILLIS : RETRY_MILLIS));
+      wanted.endsBy(lane.deadline(renewed && stamped ? RENEWAL_MILLIS : RETRY_MILLIS));
     }
   }
 
@@ -131,7 +139,7 @@ public final class CommitLease implements Presence {
       returns.incrementAndGet();
       wasGivenUp = false;
     }
-    end = next;
+    hold(next, began);
     state.setLeaseStart(began);
   }
 
@@ -144,24 +152,18 @@ public final class CommitLease implements Presence {
         End rest = endIn(MILLIS - used);
         if (used < 0 || used >= MILLIS) {
           return;
-        } else if (allPeersAnswer() && end == null) {
-          end = rest;
+        } else if (peers.isGiven(began) && end == null) {
+          hold(rest, began);
         }
       }
     }
   }
 
-  private boolean allPeersAnswer() {
-    CatalogView view = catalog.view();
-    return view.shards().stream()
-        .map(shard -> GroupChanges.hosts(view, shard))
-        .filter(hosts -> hosts.contains(self))
-        .flatMap(List::stream)
-        .distinct()
-        .map(node -> rpc.relays().ping(node, ATTEMPT_MILLIS))
-        .toList()
-        .stream()
-        .allMatch(answer -> answer.settle() == null);
+  private void hold(End until, long began) {
+    end = until;
+    if (began != 0) {
+      endStamp = began + MILLIS * Stamps.MILLISECOND;
+    }
   }
 
   private End endIn(long millis) {

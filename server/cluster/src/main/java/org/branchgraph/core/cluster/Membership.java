@@ -121,14 +121,14 @@ public final class Membership {
     self = describe(parts, Math.max(1, exchange.endpoints().size() - 1));
     rows = new RowCache(parts.store().cache(), parts.settings().cacheBytes() / 8 * 7);
     warming = new Warming(rpc);
-    lease = new CommitLease(parts);
     vitals = new Vitals(parts.clock());
     fitness = new Fitness(lane, parts.replication(), vitals.machine());
     catalogSite = new CatalogSite(rpc, parts.catalog());
-    attend(catalogSite);
     admission = new Admission(parts, self, extraRows);
     timeKeeper = new TimeKeeper(parts);
     hosting = new Hosting(parts, self.getDisk(), this::siteOf);
+    lease = new CommitLease(parts, new PeerConsent(parts, hosting, this::siteOf));
+    attend(catalogSite);
     roomWatch = new RoomWatch(parts, headroom);
     survey = new NodeSurvey(rpc, parts.catalog());
     Inventories inventories = new Inventories(parts, survey, hosting, this::siteOf);
@@ -188,6 +188,7 @@ public final class Membership {
             deposits,
             parts.spoken(),
             parts.replication()::mayBeOld,
+            lease,
             hosting::born);
 
     Site site = new ShardSite(rpc, replicas, router.offered(), parts.store(), parts.clock());

@@ -88,6 +88,9 @@ public interface ReplicatedLog {
   /** Moves the node's ceiling on, so that a promise can be given a moment later. */
   void prepareToPromise();
 
+  /** Whether this very entry was in the member's log when that was opened. */
+  boolean hadAtOpening(long index);
+
   /** As far as this member knows. */
   Voters voters();
 

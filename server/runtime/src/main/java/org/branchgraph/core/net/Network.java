@@ -27,10 +27,16 @@ public interface Network {
   boolean reaches(String node);
 
   /**
-   * Opens a connection of its own, and runs the task, on any thread, if the node's machine refuses
-   * it. That shows that no process runs there, which silence does not. Never blocks.
+   * Opens a connection of its own, and runs the task, on any thread, if that is refused. The node
+   * has then probably no process, but a firewall can refuse too. Never blocks.
    */
   void probe(String node, Runnable ifRefused);
+
+  /**
+   * Runs the task, on any thread, if the node's address is one of this machine's, and nothing
+   * listens there. No fault of a network can feign that. Never blocks.
+   */
+  void proveGone(String node, Runnable ifGone);
 
   void listen(Listener listener);
 

@@ -1,5 +1,6 @@
 package org.branchgraph.core.shard;
 
+import org.branchgraph.core.shard.read.LeaseCheck;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
@@ -76,6 +77,7 @@ public final class Replica implements StateMachine {
   private final ReplicaLoads loads;
   private final WaitingDecisions decisions;
   private final EraCheck eraCheck;
+  private final LeaseCheck lease;
   private final TypeIndex types;
   private final Watches watches;
   private final int id;
@@ -118,6 +120,7 @@ public final class Replica implements StateMachine {
       Headroom headroom,
       ClusterVersion spoken,
       EraCheck eraCheck,
+      LeaseCheck lease,
       LongConsumer tokenCheck,
       Notices notices,
       Deposits deposits,
@@ -133,6 +136,7 @@ public final class Replica implements StateMachine {
     this.tokenCheck = tokenCheck;
     this.notices = notices;
     this.eraCheck = eraCheck;
+    this.lease = lease;
     openedNanos = lane.nanos();
     rows = new ReplicaRows(this, lane, store, cache, past);
     answers = new AnswerCache(cache);
@@ -162,6 +166,7 @@ public final class Replica implements StateMachine {
     followed = whenFollowing;
     elected = whenElected;
     log = opener.apply(this);
+    lease.noteClosedBeforeOpening(Math.max(state.closed(), log.closedOnDisk()));
   }
 
   public int id() {
@@ -277,6 +282,10 @@ public final class Replica implements StateMachine {
 
   public EraCheck eraCheck() {
     return eraCheck;
+  }
+
+  public LeaseCheck lease() {
+    return lease;
   }
 
   public ReplicaReads reads() {
@@ -425,6 +434,9 @@ public final class Replica implements StateMachine {
     boolean concernsLoads = loads.closeFor(entry);
     List<Shard> children = state.apply(index, entry, batch);
     eraCheck.noteApplied(state.progress());
+    if (log != null && log.hadAtOpening(index)) {
+      lease.noteClosedBeforeOpening(entry.getClosed());
+    }
     store.write(batch);
     Fiber.countRecords(batch.changes().size());
     rows.written(batch, entry);

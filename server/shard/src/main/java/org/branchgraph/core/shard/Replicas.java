@@ -1,5 +1,8 @@
 package org.branchgraph.core.shard;
 
+import org.branchgraph.core.catalog.CatalogTable;
+import org.branchgraph.core.shard.read.NodeLease;
+import org.branchgraph.core.shard.read.LeaseCheck;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 
 import com.google.protobuf.Empty;
@@ -60,6 +63,7 @@ public final class Replicas {
   private final Listener listener;
   private final Int2ObjectMap<Replica> replicas = new Int2ObjectLinkedOpenHashMap<>();
   private final Headroom headroom;
+  private final NodeLease lease;
   private final Deposits deposits;
   private Consumer<LayerState> loadCheck = _ -> {};
   private final ClusterVersion spoken;
@@ -81,7 +85,9 @@ public final class Replicas {
       Deposits deposits,
       ClusterVersion spoken,
       BooleanSupplier folderMayBeOld,
+      NodeLease lease,
       Listener listener) {
+    this.lease = lease;
     this.folderMayBeOld = folderMayBeOld;
     this.headroom = headroom;
     this.deposits = deposits;
@@ -183,6 +189,9 @@ public final class Replicas {
           headroom.admit(get(shard).log(), adminCommand);
           leader.adminCommand(adminCommand);
           leader.requireLeading();
+          if (adminCommand.hasClose()) {
+            get(shard).lease().requireHeld();
+          }
           return status(shard, 0);
         });
   }
@@ -201,6 +210,7 @@ public final class Replicas {
     if (request.getConfirm()) {
       get(shard).log().confirmLead().await();
       leader.requireLeading();
+      get(shard).lease().requireHeld();
     }
     ReplicaStatus.Builder status = status(shard, request.getLayer()).toBuilder().setLagMillis(lag);
     if (request.getConfirm()) {
@@ -216,14 +226,24 @@ public final class Replicas {
   private ReplicaStatus status(int shard, int layer) {
     Replica replica = get(shard);
     ReplicaStatus.Builder status = replica.status(layer).toBuilder();
+    status.setSafe(replica.lease().limit(status.getSafe()));
     if (replica.isReplaying()) {
       status.clearSafe();
     }
     List<Member> members =
         router.map().shard(shard) instanceof Shard row ? row.getMembersList() : replica.founders();
-    status.setCutOff(!Voters.of(members).isQuorum(member -> rpc.reaches(member.getNode())));
+    status.setCutOff(!reachesMajority(members) || (!replica.lease().isHeld() && lacksCatalog()));
     status.setAwaitsVoter(replica.log().awaitsVoter());
     return (replica.isLeader() ? status.setLeader(rpc.self()) : status).build();
+  }
+
+  private boolean reachesMajority(List<Member> members) {
+    return Voters.of(members).isQuorum(member -> rpc.reaches(member.getNode()));
+  }
+
+  private boolean lacksCatalog() {
+    return router.map().get(CatalogTable.CATALOG_GROUP, "0") instanceof Shard group
+        && !reachesMajority(group.getMembersList());
   }
 
   /** Loads whatever the store has of the shard, and starts its log. */
@@ -242,6 +262,7 @@ public final class Replicas {
             headroom,
             spoken,
             new EraCheck(router::map, clock, folderMayBeOld.getAsBoolean()),
+            new LeaseCheck(lease, rpc.lane()),
             token -> tokenCheck.accept(token),
             notices,
             deposits,

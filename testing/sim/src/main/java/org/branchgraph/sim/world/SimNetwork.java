@@ -36,6 +36,7 @@ public final class SimNetwork {
   private final Set<Wire> cuts = new HashSet<>();
   private final List<Tap> taps = new ArrayList<>();
   private double lossChance;
+  private boolean firewalls;
   private double delayChance;
   private long delayMillisMax;
   private long roundTripNanos;
@@ -97,6 +98,19 @@ public final class SimNetwork {
 
   public boolean connects(String from, String to) {
     return reaches(from, to) && reaches(to, from) && processAt(to) != null;
+  }
+
+  /** From now on no node can see another's process, and a cut refuses connections. */
+  public void putFirewallsBetweenMachines() {
+    firewalls = true;
+  }
+
+  boolean refuses(String from, String to) {
+    return reaches(from, to) && reaches(to, from) ? processAt(to) == null : firewalls;
+  }
+
+  boolean showsGone(String from, String to) {
+    return !firewalls && refuses(from, to);
   }
 
   void attach(Host host) {

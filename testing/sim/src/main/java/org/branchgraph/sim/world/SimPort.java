@@ -39,8 +39,15 @@ final class SimPort implements Network {
   @Override
   public void probe(String node, Runnable ifRefused) {
     SimNetwork network = process.host().world().network();
-    if (network.reaches(self(), node) && network.reaches(node, self()) && !reaches(node)) {
+    if (network.refuses(self(), node)) {
       ifRefused.run();
+    }
+  }
+
+  @Override
+  public void proveGone(String node, Runnable ifGone) {
+    if (process.host().world().network().showsGone(self(), node)) {
+      ifGone.run();
     }
   }
 

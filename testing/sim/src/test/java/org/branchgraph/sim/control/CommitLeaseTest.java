@@ -55,6 +55,23 @@ class CommitLeaseTest {
       tx.commit();
     }
 
+    /** They may lack commits by now. */
+    void assertApartServesNothingFresh() {
+      SimBranch main = cluster.client(apart.getFirst()).branch("main");
+      assertThatThrownBy(() -> main.strong().get(id)).hasMessageContaining("has not heard the catalog");
+      SimTransaction weak = main.weak();
+      assertThat(weak.get(id)).isNotNull();
+      assertThat(weak.snapshotAgeMillis()).isGreaterThan(20_000);
+    }
+
+    /** Returns the node that had it. */
+    SimNode moveThirdReplicaToTheCatalogsSide() {
+      SimNode third = Outages.offTheCatalog(cluster).getLast();
+      cluster.nodes().forEach(node -> node.host().store().flush());
+      Checks.move(cluster, shard, third.name(), Outages.onTheCatalog(cluster).getFirst().name());
+      return third;
+    }
+
     Admin admin() {
       return Admin.at(cluster, cluster.leaderOf(0));
     }
@@ -142,6 +159,66 @@ class CommitLeaseTest {
           assertThat(scene.admin().reviveAndAccept(scene.apart).getQuarantinedList()).isNotEmpty();
           assertThat(codeOf(scene::writeApart)).isEqualTo(ErrorCode.UNAVAILABLE);
           scene.write(scene.cluster.leaderOf(0));
+          world.sleep(20_000);
+          scene.assertApartServesNothingFresh();
+        });
+  }
+
+  @Test
+  void aRefusedConnectionProvesNothing() {
+    Seeds.run(
+        1,
+        world -> {
+          Scene scene = Scene.in(world);
+          world.network().putFirewallsBetweenMachines();
+          scene.cut();
+
+          assertThat(scene.admin().reviveIfDue(scene.apart).getQuarantinedList()).isEmpty();
+          scene.writeApart();
+        });
+  }
+
+  /** A crash takes a copy of the catalog back to its last flush, and so to before a move. */
+  @Test
+  void aRestartAsksTheVotersInItsLogsAndNotThoseInItsCopyOfTheCatalog() {
+    Seeds.run(
+        2,
+        world -> {
+          Scene scene = Scene.in(world);
+          SimNode former = scene.moveThirdReplicaToTheCatalogsSide();
+          scene.cluster.isolate(List.of(former));
+          scene.apart.forEach(SimNode::crash);
+          world.sleep(5000);
+          scene.admin().reviveAndAccept(scene.apart);
+
+          world.network().heal();
+          scene.cluster.isolate(List.of(former, scene.apart.getFirst(), scene.apart.getLast()));
+          scene.apart.forEach(SimNode::start);
+          world.sleep(30_000);
+          assertThatThrownBy(scene::writeApart).hasMessageContaining("has not heard the catalog");
+          scene.assertApartServesNothingFresh();
+        });
+  }
+
+  @Test
+  void aPeerThatKnowsOfTheRevivalGivesNoLease() {
+    Seeds.run(
+        2,
+        world -> {
+          Scene scene = Scene.in(world);
+          scene.apart.forEach(node -> node.host().store().flush());
+          scene.apart.forEach(SimNode::crash);
+          world.sleep(5000);
+          scene.admin().reviveAndAccept(scene.apart);
+
+          scene.apart.forEach(scene.cluster::starveOfCatalog);
+          scene.apart.forEach(SimNode::start);
+          world.sleep(30_000);
+          ErrorCode refusal = codeOf(scene::writeApart);
+
+          SimBranch main = scene.cluster.client(scene.cluster.leaderOf(0)).branch("main");
+          long n = main.read(tx -> tx.number(scene.id, "n"));
+          assertThat(refusal != null || n == 2).as("refused, or kept").isTrue();
         });
   }
 

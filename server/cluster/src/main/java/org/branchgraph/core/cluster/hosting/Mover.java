@@ -180,7 +180,7 @@ public final class Mover {
         handOver(id, group.getMembersList());
         return;
       } else if (id != CatalogMachine.GROUP && !hasLeaseAt.test(lane.nanos())) {
-        yieldToLeaseHolder(group);
+        yieldToLeaseHolder(id);
         return;
       } else if (group.getUnconfirmed()) {
         confirm(group);
@@ -381,12 +381,14 @@ public final class Mover {
     }
   }
 
-  /** This node takes no commits. After a start, its lease is usually a moment away. */
-  private void yieldToLeaseHolder(Shard group) {
-    int id = group.getId();
+  /**
+   * This node takes no commits. After a start, its lease is usually a moment away. Its copy of the
+   * catalog may be old, so only the log knows the voters.
+   */
+  private void yieldToLeaseHolder(int id) {
     if (handOverAt.computeIfAbsent(id, unused -> lane.deadline(SETTLE_MILLIS)).passed()) {
       handOverAt.remove(id);
-      group.getMembersList().stream()
+      site.log(id).members().stream()
           .filter(member -> !isHere(member) && !site.log(id).lagging().contains(member))
           .filter(member -> willingness(member) instanceof Willingness it && !it.getWarming())
           .findFirst()

@@ -1,5 +1,6 @@
 package org.branchgraph.core.cluster.recovery;
 
+import java.util.function.BiConsumer;
 import static org.branchgraph.core.runtime.Done.DONE;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
@@ -53,6 +54,9 @@ public final class LeaseStops {
 
   private static final long GIVE_UP_MILLIS_MAX = TimeLimits.MILLIS.giveUpMax();
 
+  /** The nodes' readings of the cluster's clock differ by less. */
+  private static final long CLOCK_MARGIN = 5 * Stamps.SECOND;
+
   private static final long PERIOD_MILLIS = 10_000;
   private static final long PROBE_MILLIS = 1000;
 
@@ -85,6 +89,12 @@ public final class LeaseStops {
     return view.get(TABLE, node) instanceof LeaseStop stop && stop.getGivenUp();
   }
 
+  /** Whether a revival may pass over the node's lease from then. The view may be of any age. */
+  public static boolean hasStopped(CatalogView view, String node, long began) {
+    return view.get(TABLE, node) instanceof LeaseStop stop
+        && (stop.getStamp() == 0 || began < stop.getStamp() + CLOCK_MARGIN);
+  }
+
   /** A node of an earlier release would remove its row, and keep its transactions. */
   private void giveUpAbsent() {
     CatalogView view = catalog.view();
@@ -96,10 +106,10 @@ public final class LeaseStops {
     if (due.isEmpty() || !ClusterVersion.isInForce(ClusterVersion.SINCE_0_6_0, view)) {
       return;
     }
-    Set<String> running = mayRun(due);
+    Set<String> silent = without(due, network::probe);
     for (String node : due) {
       if (ageMillis(view, node)
-              >= patienceMillis(NodeRoster.row(view, node), running.contains(node))
+              >= patienceMillis(NodeRoster.row(view, node), silent.contains(node))
           && view.get(TABLE, node) instanceof LeaseStop stop) {
         catalog.change(
             lane.deadline(PERIOD_MILLIS),
@@ -113,11 +123,11 @@ public final class LeaseStops {
   }
 
   /** Only a guess at whether the node's clients will be back. The fence makes any wait safe. */
-  private static long patienceMillis(NodeRow node, boolean mayRun) {
+  private static long patienceMillis(NodeRow node, boolean silent) {
     if (node.getRetiring()) {
       return GIVE_UP_RETIRING_MILLIS;
     }
-    return mayRun ? GIVE_UP_MILLIS_MAX : GIVE_UP_MILLIS_MIN;
+    return silent ? GIVE_UP_MILLIS_MAX : GIVE_UP_MILLIS_MIN;
   }
 
   private List<String> absentNodes() {
@@ -206,21 +216,26 @@ public final class LeaseStops {
     return (lane.nanos() - nanos) / 1_000_000;
   }
 
-  /** Those whose machines do not say that no process is there, and whose leases can end. */
+  /** Those whose leases can end, unless this very machine shows that they have no process. */
   private Set<String> mayRun(List<String> nodes) {
-    Set<String> running = new HashSet<>(areInForce() ? nodes : List.of());
+    return without(areInForce() ? nodes : List.of(), network::proveGone);
+  }
+
+  /** The nodes for which the test does not run its task in time. */
+  private Set<String> without(List<String> nodes, BiConsumer<String, Runnable> test) {
     Deadline deadline = lane.deadline(PROBE_MILLIS);
-    Map<String, Promise<Done>> refusals = new TreeMap<>();
-    running.forEach(node -> refusals.put(node, new Promise<>()));
-    refusals.forEach(
-        (node, refusal) -> network.probe(node, () -> lane.execute(() -> refusal.complete(DONE))));
-    refusals.forEach(
-        (node, refusal) -> {
-          if (refusal.endsBy(deadline)) {
-            running.remove(node);
+    Map<String, Promise<Done>> findings = new TreeMap<>();
+    nodes.forEach(node -> findings.put(node, new Promise<>()));
+    findings.forEach(
+        (node, found) -> test.accept(node, () -> lane.execute(() -> found.complete(DONE))));
+    Set<String> left = new HashSet<>();
+    findings.forEach(
+        (node, found) -> {
+          if (!found.endsBy(deadline)) {
+            left.add(node);
           }
         });
-    return running;
+    return left;
   }
 
   private boolean isStamped(CatalogView view, String node) {

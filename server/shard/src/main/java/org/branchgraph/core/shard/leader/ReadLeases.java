@@ -72,6 +72,7 @@ public final class ReadLeases {
   /** A stamp at or above every commit and prepare that this shard has acknowledged. */
   public long latest() {
     leader.requireLeading();
+    replica.lease().requireHeld();
     replica.requireLive(layer);
     return leader.proposer.now();
   }

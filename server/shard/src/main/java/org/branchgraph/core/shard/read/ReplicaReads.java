@@ -94,7 +94,7 @@ public final class ReplicaReads {
   private @Nullable LayerPages get(
       int layer, long wanted, boolean recent, List<Span> spans, int limit, int bytesMax) {
     long closed = state.closed();
-    long stamp = recent ? Math.max(wanted, closed) : wanted;
+    long stamp = recent ? recent(wanted) : wanted;
     long safe = state.safe(layer);
     if (spans.size() > SPANS_PER_TURN || (stamp > closed && !replica.isLeader())) {
       return null;
@@ -123,6 +123,10 @@ public final class ReplicaReads {
     }
     replica.load().noteRead();
     return describe(pages, layer, stamp, Math.max(stamp, safe), null, false, false);
+  }
+
+  private long recent(long wanted) {
+    return Math.max(wanted, replica.lease().limit(state.closed()));
   }
 
   /** It does not wait: a read that has to gets a fiber. */
@@ -171,7 +175,7 @@ public final class ReplicaReads {
     long stamp = request.getStamp();
     if (request.getFreshness() != Freshness.LATEST) {
       long at =
-          request.getFreshness() == Freshness.RECENT ? Math.max(stamp, state.closed()) : stamp;
+          request.getFreshness() == Freshness.RECENT ? recent(stamp) : stamp;
       return read(spec, spans, at, at, usesRows, false);
     }
     ReadLeases leases = leases(layer);
@@ -281,7 +285,7 @@ public final class ReplicaReads {
     return new LayerPages(
         pages,
         stamp,
-        validUntil,
+        pinned ? validUntil : replica.lease().limit(validUntil),
         scan == null ? 0 : scan.newest(),
         progress.getHorizon().getReads(),
         replica.aheadAt(stamp),
@@ -340,6 +344,7 @@ public final class ReplicaReads {
       replica.log().confirmLead().await();
     }
     long stamp = request.getLatest() ? leases(layer).latest() : request.getStamp();
+    replica.lease().requireCovered(stamp, replica.isLeader());
     awaitSettled(layer, spans, stamp);
     replica.requireHolds(ReadWriteSet.ofReads(layer, spans));
     requireReadable(layer, spans, reads.getSince(), false);
@@ -432,6 +437,8 @@ public final class ReplicaReads {
     eraCheck.requirePassed(state, layer, stamp);
     if (!pinned) {
       replica.requireRetained(stamp);
+      // Whoever knows of a pin from after a revival knows of that too, and does not ask here.
+      replica.lease().requireCovered(stamp, replica.isLeader());
     }
   }
 }
