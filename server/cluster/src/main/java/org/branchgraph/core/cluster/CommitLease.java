@@ -1,6 +1,5 @@
 package org.branchgraph.core.cluster;
 
-import org.branchgraph.core.shard.read.NodeLease;
 import static org.branchgraph.core.runtime.Done.DONE;
 import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 
@@ -11,13 +10,13 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Presence;
 import org.branchgraph.core.cluster.recovery.LeaseStops;
 import org.branchgraph.core.cluster.time.ClusterClock;
-import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.runtime.TimeLimits;
+import org.branchgraph.core.shard.read.NodeLease;
 import org.jspecify.annotations.Nullable;
 
 /**

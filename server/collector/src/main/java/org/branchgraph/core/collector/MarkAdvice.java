@@ -1,15 +1,14 @@
 package org.branchgraph.core.collector;
 
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.core.collector.mark.ForkWrites;
-import java.util.stream.Stream;
 import com.google.common.collect.ImmutableListMultimap;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.branchgraph.core.collector.mark.ForkWrites;
 import org.branchgraph.core.collector.mark.Mark;
 import org.branchgraph.core.collector.mark.MarkPlan;
 import org.branchgraph.core.collector.mark.Naming;
@@ -17,9 +16,16 @@ import org.branchgraph.core.collector.mark.Suspects;
 import org.branchgraph.core.collector.scan.StepTimes;
 import org.branchgraph.core.collector.sweep.Advice;
 import org.branchgraph.core.shard.route.Router;
+import org.jspecify.annotations.Nullable;
 
 /** Passes on what a mark says of one branch, looking up the ids as they are wanted. */
-record MarkAdvice(Router router, Mark source, Suspects suspects, @Nullable ForkWrites forks, int namesAtOnce, StepTimes times)
+record MarkAdvice(
+    Router router,
+    Mark source,
+    Suspects suspects,
+    @Nullable ForkWrites forks,
+    int namesAtOnce,
+    StepTimes times)
     implements Advice {
   @Override
   public Iterator<String> seeds() {

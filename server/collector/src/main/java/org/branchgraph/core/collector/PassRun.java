@@ -1,8 +1,5 @@
 package org.branchgraph.core.collector;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-import org.branchgraph.core.collector.mark.ForkWrites;
 import static java.util.Objects.requireNonNull;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
@@ -11,10 +8,12 @@ import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 import org.branchgraph.api.Pass;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
@@ -25,6 +24,7 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.collector.fence.Fences;
 import org.branchgraph.core.collector.mark.AllClear;
+import org.branchgraph.core.collector.mark.ForkWrites;
 import org.branchgraph.core.collector.mark.Mark;
 import org.branchgraph.core.collector.mark.MarkPlan;
 import org.branchgraph.core.collector.mark.Staffing;
@@ -302,7 +302,9 @@ final class PassRun {
       report.setBranches(report.getBranches() + lot.size());
       oldestSnapshot = clock.now();
       CatalogView view = catalog.view();
-      parents = lane.offload(() -> view.branches().map(Branch::getParent).collect(Collectors.toSet())).await();
+      parents =
+          lane.offload(() -> view.branches().map(Branch::getParent).collect(Collectors.toSet()))
+              .await();
       visitAll(mark, lot, report, visitor, failures);
     }
     if (!failures.isEmpty()) {

@@ -1,6 +1,5 @@
 package org.branchgraph.core.shard;
 
-import org.branchgraph.core.shard.read.LeaseCheck;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
@@ -40,6 +39,7 @@ import org.branchgraph.core.shard.leader.WaitingDecisions;
 import org.branchgraph.core.shard.load.Deposits;
 import org.branchgraph.core.shard.load.ReplicaLoads;
 import org.branchgraph.core.shard.read.EraCheck;
+import org.branchgraph.core.shard.read.LeaseCheck;
 import org.branchgraph.core.shard.read.ReplicaReads;
 import org.branchgraph.core.shard.read.ReplicaRecords;
 import org.branchgraph.core.shard.read.TypeIndex;

@@ -1,8 +1,5 @@
 package org.branchgraph.core.shard;
 
-import org.branchgraph.core.catalog.CatalogTable;
-import org.branchgraph.core.shard.read.NodeLease;
-import org.branchgraph.core.shard.read.LeaseCheck;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 
 import com.google.protobuf.Empty;
@@ -14,6 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Span;
@@ -32,6 +30,8 @@ import org.branchgraph.core.shard.leader.ShardLeader;
 import org.branchgraph.core.shard.leader.WaitingDecisions;
 import org.branchgraph.core.shard.load.Deposits;
 import org.branchgraph.core.shard.read.EraCheck;
+import org.branchgraph.core.shard.read.LeaseCheck;
+import org.branchgraph.core.shard.read.NodeLease;
 import org.branchgraph.core.shard.read.PointReads;
 import org.branchgraph.core.shard.read.TypeLists;
 import org.branchgraph.core.shard.route.Bundles;

@@ -1,7 +1,5 @@
 package org.branchgraph.sim.collector;
 
-import java.util.Deque;
-import java.util.ArrayDeque;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.client.ClientError.codeOf;
 import static org.branchgraph.sim.collector.Scene.draw;
@@ -9,7 +7,9 @@ import static org.branchgraph.sim.collector.Scene.entities;
 import static org.branchgraph.sim.collector.Scene.present;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -176,7 +176,8 @@ class AbsencesTest {
       for (String gauge : GAUGES) {
         List<Runnable> uses =
             List.of(
-                () -> assertThat(onFork.remove().number(gauge, "level")).as("inherited").isEqualTo(1),
+                () ->
+                    assertThat(onFork.remove().number(gauge, "level")).as("inherited").isEqualTo(1),
                 () -> read(far.strong(), gauge),
                 () -> read(far.weak(), gauge),
                 () -> mark(gauge));

@@ -1,10 +1,9 @@
 package org.branchgraph.sim.collector;
 
-import java.util.stream.Stream;
-import com.google.common.collect.ImmutableListMultimap;
-import com.google.common.collect.ListMultimap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -14,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.branchgraph.api.CollectionStatus;
 import org.branchgraph.api.CollectorGrpc;
 import org.branchgraph.api.Entity;

@@ -58,7 +58,8 @@ class CommitLeaseTest {
     /** They may lack commits by now. */
     void assertApartServesNothingFresh() {
       SimBranch main = cluster.client(apart.getFirst()).branch("main");
-      assertThatThrownBy(() -> main.strong().get(id)).hasMessageContaining("has not heard the catalog");
+      assertThatThrownBy(() -> main.strong().get(id))
+          .hasMessageContaining("has not heard the catalog");
       SimTransaction weak = main.weak();
       assertThat(weak.get(id)).isNotNull();
       assertThat(weak.snapshotAgeMillis()).isGreaterThan(20_000);

@@ -1,6 +1,5 @@
 package org.branchgraph.sim.control;
 
-import org.branchgraph.testing.KnownIssue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,6 +21,7 @@ import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.client.SimUser;
 import org.branchgraph.sim.world.SimFolder;
 import org.branchgraph.sim.world.SimNetwork;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

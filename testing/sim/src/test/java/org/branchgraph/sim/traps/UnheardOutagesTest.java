@@ -1,16 +1,16 @@
 package org.branchgraph.sim.traps;
 
-import java.util.Map;
-import org.branchgraph.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.client.ClientError.codeOf;
 
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Outages in which the nodes that run lack a fact that only a silent one has. */

@@ -1,6 +1,5 @@
 package org.branchgraph.core.cluster.recovery;
 
-import java.util.function.BiConsumer;
 import static org.branchgraph.core.runtime.Done.DONE;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
@@ -108,8 +108,7 @@ public final class LeaseStops {
     }
     Set<String> silent = without(due, network::probe);
     for (String node : due) {
-      if (ageMillis(view, node)
-              >= patienceMillis(NodeRoster.row(view, node), silent.contains(node))
+      if (ageMillis(view, node) >= patienceMillis(NodeRoster.row(view, node), silent.contains(node))
           && view.get(TABLE, node) instanceof LeaseStop stop) {
         catalog.change(
             lane.deadline(PERIOD_MILLIS),

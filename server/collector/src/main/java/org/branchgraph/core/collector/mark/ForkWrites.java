@@ -66,7 +66,10 @@ public final class ForkWrites {
             () -> {
               ImmutableListMultimap.Builder<Integer, String> hits = ImmutableListMultimap.builder();
               ids.forEach(
-                  id -> forksByHash.get(hashOf(Fingerprints.of(id))).forEach(fork -> hits.put(fork, id)));
+                  id ->
+                      forksByHash
+                          .get(hashOf(Fingerprints.of(id)))
+                          .forEach(fork -> hits.put(fork, id)));
               return hits.build();
             })
         .await();
@@ -81,7 +84,8 @@ public final class ForkWrites {
     if (!forks.shards().isEmpty() && suspectHashes.length == 0) {
       suspectHashes = lane.offload(this::sortedSuspectHashes).await();
     }
-    Parallel.forEach(lane, forks.shards(), MarkCalls.AT_ONCE, shard -> follow(shard, forks.layers(), view));
+    Parallel.forEach(
+        lane, forks.shards(), MarkCalls.AT_ONCE, shard -> follow(shard, forks.layers(), view));
   }
 
   private int[] sortedSuspectHashes() {

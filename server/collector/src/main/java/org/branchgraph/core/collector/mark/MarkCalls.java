@@ -3,7 +3,9 @@ package org.branchgraph.core.collector.mark;
 import com.google.protobuf.Empty;
 import org.branchgraph.core.net.Method;
 
-/** The mark's calls. The first three go to a shard's slot, the others to a worker's control lane. */
+/**
+ * The mark's calls. The first three go to a shard's slot, the others to a worker's control lane.
+ */
 final class MarkCalls {
   static final long TIMEOUT_MILLIS = 15_000;
 

@@ -1,6 +1,5 @@
 package org.branchgraph.core.collector.mark;
 
-import org.branchgraph.core.shard.state.ChangedPositions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.branchgraph.core.collector.scan.VersionCursor.ID_OFFSET;
 
@@ -19,6 +18,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Replicas;
+import org.branchgraph.core.shard.state.ChangedPositions;
 import org.branchgraph.core.shard.state.Stages;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;

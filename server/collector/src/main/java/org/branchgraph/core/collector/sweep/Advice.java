@@ -1,10 +1,10 @@
 package org.branchgraph.core.collector.sweep;
 
-import java.util.stream.Stream;
 import com.google.common.collect.ListMultimap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.branchgraph.core.collector.mark.MarkPlan;
 
 /** What a mark says of one branch. It may be wrong in any way. */

@@ -1,6 +1,5 @@
 package org.branchgraph.core.collector.sweep;
 
-import java.util.Set;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -8,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -103,11 +103,16 @@ final class Round {
    *
    * @param claimed stay, with their components
    */
-  List<String> remove(List<Garbage> garbage, Set<String> claimed, long fenced, Consumer<List<String>> removals) {
+  List<String> remove(
+      List<Garbage> garbage, Set<String> claimed, long fenced, Consumer<List<String>> removals) {
     List<Garbage> going =
         claimed.isEmpty()
             ? garbage
-            : offLane(() -> garbage.stream().filter(each -> membersOf(each).stream().noneMatch(claimed::contains)).toList());
+            : offLane(
+                () ->
+                    garbage.stream()
+                        .filter(each -> membersOf(each).stream().noneMatch(claimed::contains))
+                        .toList());
     LongSet gone = new LongOpenHashSet();
     terms.times.run(
         Step.DELETE,

@@ -174,8 +174,7 @@ public final class ReplicaReads {
     boolean usesRows = prefetch(spec, spans);
     long stamp = request.getStamp();
     if (request.getFreshness() != Freshness.LATEST) {
-      long at =
-          request.getFreshness() == Freshness.RECENT ? recent(stamp) : stamp;
+      long at = request.getFreshness() == Freshness.RECENT ? recent(stamp) : stamp;
       return read(spec, spans, at, at, usesRows, false);
     }
     ReadLeases leases = leases(layer);
