@@ -41,4 +41,5 @@ The catalog is not in the heap's budget. If it were, a full one would use up the
 
 ## What is left
 
-A plan is still one message, and a restore one request. Both are drawn, and the limit keeps them within what one request may have, but they are not paged.
+A plan is still one message, and a restore one request. Both are drawn, and the limit keeps them within what one request may have, but they are not paged. So labels, rules and tags have a second limit, 64 MiB of text, which no heap raises.
+The branches themselves have none: by estimate the plan of some 300,000, which takes a heap of 6 GiB, is more than a client accepts in one message. Such a cluster must be backed up in parts, by globs.

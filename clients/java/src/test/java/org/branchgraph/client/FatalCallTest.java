@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.BranchInfo;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class FatalCallTest {
@@ -21,6 +22,24 @@ class FatalCallTest {
       List<ScriptedNode> nodes = List.of(a, b, c, d);
       sendFatalCall(nodes);
       assertThat(nodes).filteredOn(node -> !node.received.isEmpty()).hasSize(2);
+    }
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a client cannot tell a node that its call has ended from one that lost its power",
+      failsWith = "nodes that got the call")
+  void aFatalCallLeavesAMajorityOfThree() throws IOException {
+    try (var a = new ScriptedNode();
+        var b = new ScriptedNode();
+        var c = new ScriptedNode()) {
+      List<ScriptedNode> nodes = List.of(a, b, c);
+
+      sendFatalCall(nodes);
+
+      assertThat(nodes.stream().filter(node -> !node.received.isEmpty()).count())
+          .as("nodes that got the call")
+          .isEqualTo(1);
     }
   }
 

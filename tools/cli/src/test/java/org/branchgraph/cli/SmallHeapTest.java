@@ -172,7 +172,7 @@ class SmallHeapTest {
                           Duration.ofSeconds(1));
                 }
               })
-          .hasMessageContaining("the catalog has its limit");
+          .hasMessageContaining("the catalog is full");
       assertThat(cluster.nodes()).allMatch(LocalNode::isRunning);
     }
   }

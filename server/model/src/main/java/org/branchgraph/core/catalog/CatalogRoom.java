@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param stored by all rows, apart from receipts, whose number is bounded
  * @param ofTransfers the part of that which syncs and backups have added
  * @param reserved what backups may come to need for these branches and labels
+ * @param inManifest of labels, rules and tags, as a backup's manifest has them
  */
-record CatalogRoom(long stored, long ofTransfers, long reserved) {
-  static final CatalogRoom EMPTY = new CatalogRoom(0, 0, 0);
+record CatalogRoom(long stored, long ofTransfers, long reserved, long inManifest) {
+  static final CatalogRoom EMPTY = new CatalogRoom(0, 0, 0, 0);
 
   /** For whom an update adds to the catalog. Later ones are refused sooner. */
   enum Claimant {
@@ -38,6 +39,11 @@ record CatalogRoom(long stored, long ofTransfers, long reserved) {
   /** The pins of four backups and of one that is under way, and the branch's part in their logs. */
   private static final int RESERVE_PER_NAME = 4500;
 
+  /**
+   * A restore sends the manifest in one message of at most 96 MiB, which also lists the branches.
+   */
+  private static final long MANIFEST_BYTES_MAX = 64 << 20;
+
   private static final Set<String> OF_TRANSFERS =
       Set.of("backup", "sent", "sweeps-recorded", "delivery", "chunk", "copy", "copyof");
 
@@ -55,14 +61,25 @@ record CatalogRoom(long stored, long ofTransfers, long reserved) {
       return this;
     }
     long more = weight(table, path, after) - weight(table, path, before);
-    boolean isOfTransfer =
-        OF_TRANSFERS.contains(table)
-            || (table.equals(CatalogTable.PINS.name())
-                && Pins.isOwnedBy(path.substring(table.length() + 1), Pins.SYNC));
+    boolean isOfTransfer = OF_TRANSFERS.contains(table) || isPin(path, Pins.SYNC);
     return new CatalogRoom(
         stored + more,
         ofTransfers + (isOfTransfer ? more : 0),
-        reserved + reserve(table, after) - reserve(table, before));
+        reserved + reserve(table, after) - reserve(table, before),
+        inManifest + inManifest(table, path, after) - inManifest(table, path, before));
+  }
+
+  private static boolean isPin(String path, String owner) {
+    String start = CatalogTable.PINS.path("");
+    return path.startsWith(start) && Pins.isOwnedBy(path.substring(start.length()), owner);
+  }
+
+  private static long inManifest(String table, String path, @Nullable ByteString row) {
+    boolean isListed =
+        table.equals(BranchLabels.TABLE.name())
+            || table.equals(MergeRules.TABLE.name())
+            || isPin(path, Pins.TAG);
+    return row != null && isListed ? path.length() + row.size() : 0;
   }
 
   private static long weight(String table, String path, @Nullable ByteString row) {
@@ -107,7 +124,11 @@ record CatalogRoom(long stored, long ofTransfers, long reserved) {
     if (claimant == Claimant.UPKEEP) {
       return;
     } else if (claimant == Claimant.USER) {
-      if (claimed() > usersLimit(heapBytes) && claimed() > before.claimed()) {
+      if (inManifest > MANIFEST_BYTES_MAX && inManifest > before.inManifest) {
+        throw INVALID_ARGUMENT.because(
+            "the catalog is full: all labels, rules and tags together may have %s MiB, so that a backup can list them; remove some"
+                .formatted(MANIFEST_BYTES_MAX >> 20));
+      } else if (claimed() > usersLimit(heapBytes) && claimed() > before.claimed()) {
         throw full(
             "branches, tags, labels, rules and writers may together take %s MiB of it"
                 .formatted(usersLimit(heapBytes) >> 20),
