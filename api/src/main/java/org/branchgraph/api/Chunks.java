@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -41,6 +42,9 @@ public final class Chunks {
   /** Likewise, beside the metadata of an array: a list with "name=length" for each dimension. */
   public static final String DIMENSIONS = "~dimensions";
 
+  /** A store's prop: some slot may lie outside all arrays. */
+  public static final String LOOSE_KEYS = "~loose_keys";
+
   public static final int BYTES = 1 << 20;
   public static final int PARTS_PER_INDEX = 1024;
 
@@ -61,6 +65,33 @@ public final class Chunks {
     return id.length() == ID_LENGTH && id.startsWith(PREFIX);
   }
 
+  /** Whether a prop of this name belongs to its entity's file or store, and not to the user. */
+  public static boolean isHidden(String prop) {
+    return prop.startsWith("~")
+        && (prop.equals(SIZE)
+            || prop.equals(HASH)
+            || prop.equals(PART_SIZE)
+            || describesStore(prop));
+  }
+
+  public static boolean describesStore(String prop) {
+    return prop.startsWith(METADATA + "/")
+        || prop.startsWith(DIMENSIONS + "/")
+        || prop.equals(LOOSE_KEYS);
+  }
+
+  public static boolean fillsSlot(LinkOrBuilder link) {
+    return fillsSlot(link.getSource(), link.getType(), link.getTarget(), link.getKey());
+  }
+
+  /** Whether it is a link of the only kind that may begin or end at a chunk. */
+  public static boolean fillsSlot(String source, String type, String target, String key) {
+    return type.equals(TYPE)
+        && isChunk(target)
+        && target.startsWith(slotPrefix(key))
+        && (!isChunk(source) || isIndex(source));
+  }
+
   public static boolean isIndex(String chunk) {
     return chunk.charAt(SLOT_PREFIX_LENGTH) == INDEX;
   }
@@ -77,6 +108,16 @@ public final class Chunks {
     return slotPrefix(slot)
         + INDEX
         + hash(ByteString.copyFrom(String.join("", parts), UTF_8), HASH_BYTES);
+  }
+
+  /** The {@link #HASH} that content of over one chunk, and within one index, has as a file. */
+  public static String fileHash(ByteString content) {
+    List<String> parts = new ArrayList<>();
+    for (int at = 0; at < content.size(); at += BYTES) {
+      ByteString part = content.substring(at, Math.min(at + BYTES, content.size()));
+      parts.add(id(Integer.toString(parts.size()), part));
+    }
+    return hashIn(indexId(FILE_SLOT, parts));
   }
 
   public static String hashIn(String chunk) {

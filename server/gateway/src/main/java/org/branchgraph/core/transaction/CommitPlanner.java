@@ -17,6 +17,7 @@ import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.transaction.commit.CommitSource;
 import org.branchgraph.core.transaction.commit.Committer;
 import org.branchgraph.core.transaction.plan.Checks;
+import org.branchgraph.core.transaction.plan.LayoutGuard;
 import org.branchgraph.core.transaction.plan.PropOperations;
 import org.branchgraph.core.transaction.plan.RecordSource;
 import org.branchgraph.core.transaction.plan.RequestBudget;
@@ -192,6 +193,7 @@ final class CommitPlanner implements AutoCloseable {
       plan.dependOnLittle(steps);
     }
     plan.add(steps);
+    LayoutGuard.check(plan, steps, editReads, shell.getMessage());
     CommitRequest.Builder request = request(shell, plan, editReads, nearLimit);
     if (!plan.writes().hasCleared()) {
       return request;

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.branchgraph.api.Chunks;
 import org.branchgraph.api.Column;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Frame;
@@ -59,13 +60,17 @@ public final class FrameEdits {
     for (Column column : frame.getColumnsList()) {
       ByteBuffer rows = packed(column.getRows());
       IntFunction<Value> values = values(column);
+      boolean isHidden = Chunks.isHidden(column.getName());
       for (int cell = 0; cell < cells(column); cell++) {
         int row = rows.getInt();
         if (row < 0 || row >= sets.size()) {
           throw INVALID_ARGUMENT.because("a frame's column names a row that has no id");
         }
-        sets.get(row)
-            .addProps(Prop.newBuilder().setName(column.getName()).setValue(values.apply(cell)));
+        // What a frame has read of files and stores may be out of date, and was never the user's.
+        if (!isHidden && !Chunks.isChunk(sets.get(row).getId())) {
+          sets.get(row)
+              .addProps(Prop.newBuilder().setName(column.getName()).setValue(values.apply(cell)));
+        }
       }
     }
     return sets.stream().map(set -> Edit.newBuilder().setSet(set).build()).toList();

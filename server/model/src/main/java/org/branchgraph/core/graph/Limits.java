@@ -36,6 +36,10 @@ public final class Limits {
   public static final int PROPS_SAFE_BYTES = 9 * PROPS_MAX;
 
   public static final int TRANSACTION_EDITS_MAX = 100_000;
+
+  /** So many chunks may travel in the transaction that links them, and count only for that. */
+  public static final int TRANSACTION_CHUNKS_MAX = 5000;
+
   public static final int TRANSACTION_BYTES_MAX = 64 << 20;
 
   /** Not counted against the limit, which is on users' bytes. */
@@ -112,11 +116,11 @@ public final class Limits {
     switch (edit.getKindCase()) {
       case CREATE -> checkEntity(edit.getCreate());
       case PUT -> checkEntity(edit.getPut());
-      case SET -> checkProps(edit.getSet().getId(), edit.getSet().getPropsList());
+      case SET -> checkChange(edit.getSet());
       case ADD -> checkAmounts(edit.getAdd());
       case SET_CONTENT ->
           checkContent(edit.getSetContent().getId(), edit.getSetContent().getContent());
-      case LINK -> checkLink(edit.getLink());
+      case LINK -> checkNewLink(edit.getLink());
       case UNLINK -> checkLink(edit.getUnlink());
       case DELETE -> checkDeletable(edit.getDelete());
       case KEEP -> checkId(edit.getKeep());
@@ -153,6 +157,30 @@ public final class Limits {
     checkName("type", entity.getType());
     checkProps(entity.getId(), entity.getPropsList());
     checkContent(entity.getId(), entity.getContent());
+  }
+
+  private static void checkChange(SetProps change) {
+    checkProps(change.getId(), change.getPropsList());
+    if (change.getPropsCount() > 0 && Chunks.isChunk(change.getId())) {
+      throw INVALID_ARGUMENT.because(
+          "'%s' is a chunk, whose props cannot change; leave out the type '~chunk'"
+              .formatted(change.getId()));
+    }
+  }
+
+  private static void checkNewLink(Link link) {
+    checkLink(link);
+    checkEnds(link.getSource(), link.getType(), link.getTarget(), link.getKey());
+  }
+
+  /** Merges and the collector take a chunk for a value, which nothing but a slot refers to. */
+  public static void checkEnds(String source, String type, String target, String key) {
+    if ((Chunks.isChunk(source) || Chunks.isChunk(target))
+        && !Chunks.fillsSlot(source, type, target, key)) {
+      throw INVALID_ARGUMENT.because(
+          "'%s' is a chunk, which only its file or store may link; leave out the type '~chunk'"
+              .formatted(Chunks.isChunk(target) ? target : source));
+    }
   }
 
   private static void checkLink(Link link) {
@@ -223,7 +251,7 @@ public final class Limits {
   }
 
   private static void checkAmounts(SetProps add) {
-    checkProps(add.getId(), add.getPropsList());
+    checkChange(add);
     for (Prop prop : add.getPropsList()) {
       if (!Values.isNumber(prop.getValue())) {
         throw INVALID_ARGUMENT.because(

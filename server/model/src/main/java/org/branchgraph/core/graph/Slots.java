@@ -1,9 +1,15 @@
 package org.branchgraph.core.graph;
 
 import com.google.protobuf.ByteString;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.branchgraph.api.Chunks;
+import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.Link;
 import org.branchgraph.api.Prop;
@@ -61,6 +67,29 @@ public final class Slots {
 
   public static String slot(ByteString link) {
     return Keys.rest(link).getLast();
+  }
+
+  /** Takes the records {@link #around} the slot. It has several chunks only if it is damaged. */
+  public static List<String> chunksIn(String slot, Page links) {
+    return Pages.versions(links).stream()
+        .map(Version::getKey)
+        .filter(link -> slot(link).equals(slot))
+        .map(Slots::chunk)
+        .toList();
+  }
+
+  /** Whether the id is that of an index, and names just these links to its parts. */
+  public static boolean areAllParts(String id, Collection<ByteString> links) {
+    if (!Chunks.isChunk(id) || !Chunks.isIndex(id)) {
+      return false;
+    }
+    Map<String, String> bySlot = new HashMap<>();
+    links.forEach(link -> bySlot.put(slot(link), chunk(link)));
+    List<String> parts =
+        IntStream.range(0, links.size())
+            .mapToObj(number -> bySlot.getOrDefault(Integer.toString(number), "missing"))
+            .toList();
+    return Chunks.hashIn(Chunks.indexId("", parts)).equals(Chunks.hashIn(id));
   }
 
   /** Whether a prop of this name says what the entity's chunks mean. */
@@ -138,6 +167,36 @@ public final class Slots {
             ? ByteString.fromHex(given.getText())
             : state.getContentHash();
     return state.toBuilder().setContentSize(size).setContentHash(hash).build();
+  }
+
+  public static EntityChange withRealContent(EntityChange change) {
+    EntityChange.Builder real = change.toBuilder();
+    if (change.hasBefore()) {
+      real.setBefore(withRealContent(change.getBefore()));
+    }
+    if (change.hasAfter()) {
+      real.setAfter(withRealContent(change.getAfter()));
+    }
+    return real.build();
+  }
+
+  public static boolean hasStandIn(EntityState state) {
+    return state.getContentHash().equals(STAND_IN.getHash());
+  }
+
+  /**
+   * Whether the one is a file in chunks, and the other has the same bytes as plain content.
+   *
+   * @param content reads the latter, if it comes to that
+   */
+  public static boolean isFileOf(
+      EntityState file, EntityState plain, Supplier<ByteString> content) {
+    return hasStandIn(file)
+        && !hasStandIn(plain)
+        && size(file.getPropsList()) == plain.getContentSize()
+        && withRealContent(file)
+            .getContentHash()
+            .equals(ByteString.fromHex(Chunks.fileHash(content.get())));
   }
 
   public static long number(List<Prop> props, String name) {

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.EditChunks;
 import org.branchgraph.api.Entity;
+import org.branchgraph.api.EntityState;
 import org.branchgraph.api.Link;
 import org.branchgraph.api.PrepareChunks;
 import org.branchgraph.api.Prop;
@@ -27,6 +28,7 @@ import org.branchgraph.core.graph.Slots;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns an {@link EditChunks} into the blind edits that it stands for at this commit.
@@ -60,9 +62,9 @@ record ChunkEdits(
           }
           body.add(record);
         });
-    boolean exists = body.finish() != null;
+    EntityState.Builder stored = body.finish();
     if (edit.hasPrepare()) {
-      prepare(id, edit.getPrepare(), exists, Records.byName(props));
+      prepare(id, edit.getPrepare(), stored, Records.byName(props));
     } else if (edit.hasSet()) {
       fill(id, edit.getSet());
     } else {
@@ -84,7 +86,11 @@ record ChunkEdits(
     }
   }
 
-  private void prepare(String id, PrepareChunks wanted, boolean exists, Map<String, Value> props) {
+  private void prepare(
+      String id,
+      PrepareChunks wanted,
+      EntityState.@Nullable Builder entity,
+      Map<String, Value> props) {
     for (Prop prop : wanted.getExpectedList()) {
       Value stored = props.getOrDefault(prop.getName(), Value.getDefaultInstance());
       if (binding && !stored.equals(prop.getValue())) {
@@ -93,9 +99,11 @@ record ChunkEdits(
                 .formatted(prop.getName(), id));
       }
     }
-    subjects.see(id, exists);
-    if (exists) {
+    subjects.see(id, entity != null);
+    if (entity != null && entity.getKept()) {
       fill(id, Slot.getDefaultInstance());
+    } else if (entity != null) {
+      blind.apply(Edit.newBuilder().setKeep(id).build());
     } else {
       // Not as a put, which merges would see on top of the metadata of a collected store.
       blind.create(Entity.newBuilder().setId(id).setType(wanted.getType()).setKept(true).build());

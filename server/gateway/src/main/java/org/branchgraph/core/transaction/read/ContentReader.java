@@ -14,13 +14,11 @@ import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Messages;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
-import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Slots;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.transaction.Transaction;
@@ -119,15 +117,11 @@ public final class ContentReader {
   }
 
   private @Nullable String chunkIn(String owner, String slot) {
-    List<ByteString> links =
-        Pages.versions(whole(Slots.around(owner, slot), false, Part.IN)).stream()
-            .map(Version::getKey)
-            .filter(link -> Slots.slot(link).equals(slot))
-            .toList();
-    if (links.size() > 1) {
+    List<String> chunks = Slots.chunksIn(slot, whole(Slots.around(owner, slot), false, Part.IN));
+    if (chunks.size() > 1) {
       throw damaged();
     }
-    return links.isEmpty() ? null : Slots.chunk(links.getFirst());
+    return chunks.isEmpty() ? null : chunks.getFirst();
   }
 
   private @Nullable Content content(String id) {

@@ -72,6 +72,7 @@ final class ClientTransaction implements Task {
   private @Nullable GraphReader reader;
 
   private int edits;
+  private int chunks;
   private int lateCommits;
 
   /** Present while its commit has been answered as unfinished, and not sent again. */
@@ -300,7 +301,7 @@ final class ClientTransaction implements Task {
     open.requestBudget().take(unpacked);
     Checked checked = open.requestBudget().compute(weight + unpacked, () -> checked(more));
     open.requestBudget().giveBack(unpacked);
-    Limits.checkTransaction(edits + checked.steps().size(), bytes + checked.bytes());
+    checkSize(edits + checked.steps().size(), chunks + checked.chunks(), bytes + checked.bytes());
     return checked;
   }
 
@@ -309,9 +310,16 @@ final class ClientTransaction implements Task {
     bytes += checked.bytes();
     meter.countBytes(checked.bytes());
     edits += checked.steps().size();
+    chunks += checked.chunks();
   }
 
-  private record Checked(List<WritePlan.Step> steps, long bytes) {}
+  private static void checkSize(int edits, int chunks, long bytes) {
+    int uncounted = Math.min(chunks, Limits.TRANSACTION_CHUNKS_MAX);
+    Limits.checkTransaction(
+        edits - uncounted, bytes - (long) uncounted * Limits.FRAMING_BYTES_PER_EDIT);
+  }
+
+  private record Checked(List<WritePlan.Step> steps, int chunks, long bytes) {}
 
   private static Checked checked(List<Edit> edits) {
     List<Edit> expanded = FrameEdits.expand(edits);
@@ -320,7 +328,8 @@ final class ClientTransaction implements Task {
       Limits.check(edit);
       bytes += edit.getSerializedSize();
     }
-    Limits.checkTransaction(expanded.size(), bytes);
+    int chunks = Uploads.chunksAmong(edits);
+    checkSize(expanded.size(), chunks, bytes);
     boolean hasRows = false;
     for (int i = 0; i < edits.size(); i++) {
       hasRows |= edits.get(i).hasSetFrame();
@@ -332,7 +341,7 @@ final class ClientTransaction implements Task {
               ? new WritePlan.PackedRow(edit.toByteString())
               : new WritePlan.UserEdit(edit));
     }
-    return new Checked(steps, bytes);
+    return new Checked(steps, chunks, bytes);
   }
 
   private boolean operateInTurn(Transaction open, Request request, boolean late, ReplyDraft reply) {
@@ -452,7 +461,7 @@ final class ClientTransaction implements Task {
                     long weight = Weights.ofEdits(more);
                     Checked checked = admit(open, more, weight);
                     account.keep(weight);
-                    add(open, new Checked(List.copyOf(made), checked.bytes()));
+                    add(open, new Checked(List.copyOf(made), checked.chunks(), checked.bytes()));
                   }));
     }
     return queries.serve(request, request.hasEditsSeen() ? request.getEditsSeen() : edits);

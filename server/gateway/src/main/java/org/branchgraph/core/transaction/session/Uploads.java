@@ -13,6 +13,14 @@ import org.branchgraph.core.transaction.Transaction;
 final class Uploads {
   private Uploads() {}
 
+  static int chunksAmong(List<Edit> edits) {
+    int chunks = 0;
+    for (int i = 0; i < edits.size(); i++) {
+      chunks += Chunks.isChunk(edits.get(i).getPut().getId()) ? 1 : 0;
+    }
+    return chunks;
+  }
+
   /**
    * Returns whether the edits only make chunks. Refuses them while a node may run a release that
    * would merge chunks as it does other entities.

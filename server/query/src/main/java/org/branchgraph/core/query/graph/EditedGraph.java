@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
+import org.branchgraph.api.Chunks;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Span;
@@ -40,7 +41,11 @@ import org.branchgraph.core.transaction.plan.WritePlan;
 import org.branchgraph.core.transaction.read.BatchReader;
 import org.jspecify.annotations.Nullable;
 
-/** A graph with one query's writes over it. No listing of it may be under way during a write. */
+/**
+ * A graph with one query's writes over it. No listing of it may be under way during a write.
+ *
+ * <p>A pattern without types also meets chunks and their slots, which writes pass over.
+ */
 public final class EditedGraph implements Graph, Elements {
   private static final int CHANGE_BYTES = 400;
   private static final NodeValue ROOT = new NodeValue(Keys.ROOT);
@@ -331,6 +336,7 @@ public final class EditedGraph implements Graph, Elements {
         () -> {
           Limits.checkName("relationship type", type);
           Limits.checkName("key", link.key());
+          Limits.checkEnds(source.id(), type, target.id(), link.key());
         });
     requireExisting(source);
     requireExisting(target);
@@ -350,6 +356,9 @@ public final class EditedGraph implements Graph, Elements {
   public void set(NodeValue node, String name, Object value) {
     requireExisting(node);
     requireProp(name, value, Elements.ID);
+    if (isChunk(node)) {
+      return;
+    }
     keep(name, value, change(node).props.put(name, value));
     PropHashTable table = written.get(name);
     if (table != null) {
@@ -360,12 +369,16 @@ public final class EditedGraph implements Graph, Elements {
   /** Null removes the prop. */
   public void set(Relationship link, String name, Object value) {
     requireProp(name, value, Elements.KEY);
+    if (isStoredSlot(link)) {
+      return;
+    }
     LinkChange change = links.get(link);
     Map<String, Object> props = change == null || isDeleted(link) ? null : change.props;
     if (props == null) {
       props = props(link);
       if (value == NULL && !props.containsKey(name)) {
         // Writing the link again would take it from its tables.
+        touch(link);
         return;
       }
       meter.memory().add(meter.weigh(props));
@@ -376,6 +389,26 @@ public final class EditedGraph implements Graph, Elements {
     if (!change(link).created) {
       change(link).assigned.putIfAbsent(name, replaced != null);
     }
+  }
+
+  /** An edit that changes nothing is a write all the same, which keeps the collector away. */
+  public void touch(NodeValue node) {
+    if (!isChunk(node)) {
+      change(node);
+    }
+  }
+
+  public void touch(Relationship link) {
+    List.of(link.source(), link.target()).forEach(this::touch);
+  }
+
+  private boolean isChunk(NodeValue node) {
+    return Chunks.isChunk(node.id()) && isStored(node);
+  }
+
+  private boolean isStoredSlot(Relationship link) {
+    return Chunks.fillsSlot(link.source().id(), link.type(), link.target().id(), link.key())
+        && !links.containsKey(link);
   }
 
   private void requireProp(String name, Object value, String reserved) {
@@ -402,6 +435,9 @@ public final class EditedGraph implements Graph, Elements {
   public void setType(NodeValue node, String type) {
     requireExisting(node);
     QueryError.checking(() -> Limits.checkName("label", type));
+    if (isChunk(node)) {
+      return;
+    }
     NodeChange change = change(node);
     change.type = type;
     newlyTyped.add(node);
@@ -411,7 +447,7 @@ public final class EditedGraph implements Graph, Elements {
   }
 
   public void delete(Relationship link) {
-    if (!isDeleted(link)) {
+    if (!isDeleted(link) && !isStoredSlot(link)) {
       LinkChange change = change(link);
       change.deletesStored |= !change.created;
       change.props = null;
@@ -423,6 +459,8 @@ public final class EditedGraph implements Graph, Elements {
     if (node.equals(ROOT)) {
       throw new QueryError(
           "the entity 'root' cannot be deleted; leave it out with WHERE elementId(n) <> 'root'");
+    } else if (isChunk(node)) {
+      return;
     }
     NodeChange change = change(node);
     if (detach) {
@@ -485,7 +523,7 @@ public final class EditedGraph implements Graph, Elements {
             !change(node).exists && !Iterables.all(newLinks.get(node), this::isDeleted);
         if (hasNew
             || sidesToCheck(node).stream()
-                .anyMatch(side -> Iterators.any(stored.links(side), this::remainsStored))) {
+                .anyMatch(side -> Iterators.any(stored.links(side), this::blocksDelete))) {
           throw change(node)
               .at
               .error(
@@ -495,6 +533,11 @@ public final class EditedGraph implements Graph, Elements {
         }
       }
     }
+  }
+
+  /** Slots go with their entity, as its content does. */
+  private boolean blocksDelete(Relationship link) {
+    return remainsStored(link) && !isStoredSlot(link);
   }
 
   private List<Side> sidesToCheck(NodeValue node) {

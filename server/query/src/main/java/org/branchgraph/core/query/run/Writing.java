@@ -10,7 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
-import org.branchgraph.core.graph.Slots;
+import org.branchgraph.api.Chunks;
 import org.branchgraph.core.query.check.QueryChecker;
 import org.branchgraph.core.query.error.Position;
 import org.branchgraph.core.query.error.QueryError;
@@ -177,7 +177,12 @@ record Writing(Context context, RowLayout input) {
         }
         if (subject instanceof NodeValue) {
           // These describe the node's own chunks, which stay as its content does.
-          props.keySet().removeIf(Slots::isLayout);
+          props.keySet().removeIf(Chunks::isHidden);
+        }
+        if (props.isEmpty() && subject instanceof NodeValue node) {
+          context.graph().touch(node);
+        } else if (props.isEmpty()) {
+          context.graph().touch((Relationship) subject);
         }
         props.forEach((name, value) -> set(subject, name, value));
       }
@@ -204,6 +209,8 @@ record Writing(Context context, RowLayout input) {
           QueryChecker.ONE_LABEL + "; REMOVE " + QueryError.quote(type) + " first");
     } else if (adds != type.equals(label)) {
       context.graph().setType(node, adds ? label : "");
+    } else {
+      context.graph().touch(node);
     }
   }
 

@@ -5,6 +5,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.function.Predicate;
+import org.branchgraph.api.Chunks;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.runtime.Lane;
@@ -105,8 +106,13 @@ public final class Watches {
     }
   }
 
-  /** Flags and pardons conflict only with the collector's own reads. */
+  /**
+   * Flags and pardons conflict only with the collector's own reads. Nor do chunks with a user's,
+   * which would otherwise meet their own transaction's uploads. Only a slot gives a chunk meaning.
+   */
   static boolean counts(PageCursor newer, Reads reads) {
-    return reads.getCollector() || !newer.part().isCollectors();
+    return reads.getCollector()
+        || (!newer.part().isCollectors()
+            && (reads.getOfEdits() || !Chunks.isChunk(Keys.entity(newer.key()))));
   }
 }

@@ -1,0 +1,349 @@
+package org.branchgraph.core.transaction.plan;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.branchgraph.api.Anchors;
+import org.branchgraph.api.Chunks;
+import org.branchgraph.api.Edit;
+import org.branchgraph.api.ImportMarks;
+import org.branchgraph.api.Link;
+import org.branchgraph.api.Prop;
+import org.branchgraph.core.graph.Holder;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Slots;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Failure;
+
+/**
+ * Refuses a commit that would leave a file or store as nobody wrote it. It judges what the plan
+ * does in all, since clients write the layout by ordinary edits, and in any order.
+ *
+ * <p>Slots and a store's metadata change only in a commit that edits the entity's chunks, or makes
+ * or deletes the entity. An import may also fill what is empty, since it takes many commits.
+ */
+public final class LayoutGuard {
+  /** Judges a span by how it is stored, and by how the plan leaves it. */
+  private interface Judge<T> {
+    void judge(T subject, Page before, Page after);
+  }
+
+  private final WritePlan plan;
+  private final RecordSource source;
+  private final boolean isImport;
+
+  /** The entities that have an edit of chunks. */
+  private final Set<String> rewritten = new HashSet<>();
+
+  private final Set<String> deleted = new HashSet<>();
+  private final Set<String> created = new HashSet<>();
+
+  /** The entities whose file, or whose size as an index, may change. */
+  private final Set<String> files = new LinkedHashSet<>();
+
+  private final Set<String> stores = new LinkedHashSet<>();
+  private final Set<String> detachedChunks = new LinkedHashSet<>();
+  private final SetMultimap<String, ByteString> linked = LinkedHashMultimap.create();
+  private final Set<ByteString> unlinked = new LinkedHashSet<>();
+  private final Set<Link> filled = new LinkedHashSet<>();
+
+  private LayoutGuard(WritePlan plan, RecordSource source, boolean isImport) {
+    this.plan = plan;
+    this.source = source;
+    this.isImport = isImport;
+  }
+
+  /** Call it once the plan has all these steps. What it reads, the commit must check. */
+  public static void check(
+      WritePlan plan, List<WritePlan.Step> steps, RecordSource source, String message) {
+    for (WritePlan.Step step : steps) {
+      if (step instanceof WritePlan.EditStep each && bearsOnLayout(each.edit())) {
+        new LayoutGuard(plan, source, ImportMarks.read(message).getImportBegan() != 0).run(steps);
+        return;
+      }
+    }
+  }
+
+  private static boolean bearsOnLayout(Edit edit) {
+    return switch (edit.getKindCase()) {
+      case CHUNKS -> true;
+      case LINK -> Chunks.isChunk(edit.getLink().getTarget());
+      case UNLINK -> Chunks.isChunk(edit.getUnlink().getTarget());
+      case DELETE -> Chunks.isChunk(edit.getDelete());
+      default -> {
+        for (Prop prop : props(edit)) {
+          if (Chunks.isHidden(prop.getName())) {
+            yield true;
+          }
+        }
+        yield writesStandIn(edit);
+      }
+    };
+  }
+
+  private static List<Prop> props(Edit edit) {
+    return switch (edit.getKindCase()) {
+      case CREATE -> edit.getCreate().getPropsList();
+      case PUT -> edit.getPut().getPropsList();
+      case SET -> edit.getSet().getPropsList();
+      case ADD -> edit.getAdd().getPropsList();
+      default -> List.of();
+    };
+  }
+
+  private static boolean writesStandIn(Edit edit) {
+    return edit.getCreate().getContent().equals(Chunks.STAND_IN)
+        || edit.getPut().getContent().equals(Chunks.STAND_IN)
+        || edit.getSetContent().getContent().equals(Chunks.STAND_IN);
+  }
+
+  private void run(List<WritePlan.Step> steps) {
+    for (WritePlan.Step step : steps) {
+      if (step instanceof WritePlan.EditStep each) {
+        note(each.edit());
+      }
+    }
+    stores.removeIf(id -> rewritten.contains(id) || deleted.contains(id));
+    compare(stores, Holder::span, this::checkStore);
+    unlinked.removeIf(link -> deleted.contains(Keys.entity(link)));
+    compare(unlinked, Spans::of, this::checkUnlinked);
+    checkDetached();
+    checkLinked();
+    compare(files, Holder::span, this::checkFile);
+  }
+
+  private void note(Edit edit) {
+    String id = Anchors.of(edit);
+    switch (edit.getKindCase()) {
+      case CHUNKS -> {
+        rewritten.add(id);
+        String slot = edit.getChunks().getSet().getKey();
+        filled.add(Slots.link(id, slot, edit.getChunks().getSet().getChunk()));
+        if (slot.equals(Chunks.FILE_SLOT)
+            || (edit.getChunks().hasClear()
+                && Chunks.FILE_SLOT.startsWith(edit.getChunks().getClear()))) {
+          files.add(id);
+        }
+      }
+      case LINK -> {
+        if (Chunks.fillsSlot(edit.getLink())) {
+          linked.put(id, Keys.out(edit.getLink()));
+          filled.add(Slots.link(id, edit.getLink().getKey(), edit.getLink().getTarget()));
+          if (edit.getLink().getKey().equals(Chunks.FILE_SLOT)) {
+            files.add(id);
+          }
+        }
+      }
+      case UNLINK -> {
+        if (Chunks.fillsSlot(edit.getUnlink())) {
+          unlinked.add(Keys.out(edit.getUnlink()));
+        }
+      }
+      case DELETE -> {
+        deleted.add(id);
+        if (edit.getDetach() && Chunks.isChunk(id)) {
+          detachedChunks.add(id);
+        }
+      }
+      default -> noteBody(id, edit);
+    }
+  }
+
+  private void noteBody(String id, Edit edit) {
+    if (edit.hasCreate() || edit.hasPut()) {
+      created.add(id);
+    }
+    if (writesStandIn(edit)) {
+      files.add(id);
+    }
+    for (Prop prop : props(edit)) {
+      if (!Chunks.isHidden(prop.getName())) {
+        continue;
+      } else if (edit.hasAdd()) {
+        // The sum is not known before the commit.
+        throw refusal(id, "its prop '%s' cannot be added to".formatted(prop.getName()));
+      }
+      (Chunks.describesStore(prop.getName()) ? stores : files).add(id);
+    }
+  }
+
+  private void checkStore(String id, Page before, Page after) {
+    Holder was = Holder.of(before);
+    Holder is = Holder.of(after);
+    if (was == null || is == null || (isImport && was.storeProps().isEmpty())) {
+      return;
+    }
+    for (String name : Iterables.concat(was.storeProps().keySet(), is.storeProps().keySet())) {
+      if (!Objects.equals(was.hidden().get(name), is.hidden().get(name))) {
+        throw refusal(id, "its prop '%s' cannot be changed".formatted(name));
+      }
+    }
+  }
+
+  private void checkUnlinked(ByteString link, Page before, Page after) {
+    boolean wasThere = before.getCount() > 0 || filled.contains(Keys.link(link).build());
+    if (wasThere && after.getCount() == 0) {
+      throw cut(link);
+    }
+  }
+
+  private void checkDetached() {
+    for (Link link : filled) {
+      if (detachedChunks.contains(link.getTarget()) && !deleted.contains(link.getSource())) {
+        throw cut(Keys.out(link));
+      }
+    }
+    compare(
+        detachedChunks,
+        id -> Spans.links(id, true, Chunks.TYPE),
+        (_, before, _) -> {
+          for (Version incoming : Pages.versions(before)) {
+            ByteString link = Keys.mirrorOf(incoming.getKey());
+            if (Chunks.fillsSlot(Keys.link(link)) && !deleted.contains(Keys.entity(link))) {
+              throw cut(link);
+            }
+          }
+        });
+  }
+
+  private void checkLinked() {
+    Set<String> fresh = new HashSet<>(deleted);
+    compare(
+        linked.keySet().stream().filter(created::contains).toList(),
+        id -> Spans.of(Keys.header(id)),
+        (id, before, _) -> {
+          if (before.getCount() == 0) {
+            fresh.add(id);
+          }
+        });
+    List<ByteString> links = new ArrayList<>();
+    linked
+        .asMap()
+        .forEach(
+            (id, own) -> {
+              if (Slots.areAllParts(id, own)) {
+                mend(id, own);
+              } else {
+                links.addAll(own);
+              }
+            });
+    compare(
+        links,
+        link -> Slots.around(Keys.entity(link), Slots.slot(link)),
+        (link, before, after) -> {
+          String id = Keys.entity(link);
+          List<String> was = Slots.chunksIn(Slots.slot(link), before);
+          List<String> is = Slots.chunksIn(Slots.slot(link), after);
+          boolean mayFill = isImport || fresh.contains(id) || Chunks.isChunk(id);
+          if (!is.equals(was) && (is.size() > 1 || !mayFill)) {
+            throw refusal(id, "its slot '%s' cannot get another chunk".formatted(Slots.slot(link)));
+          }
+        });
+  }
+
+  /** An upload says all that an index holds, so it removes what an earlier release let in. */
+  private void mend(String index, Collection<ByteString> parts) {
+    compare(
+        List.of(index),
+        Slots::all,
+        (_, _, after) ->
+            plan.add(
+                Pages.versions(after).stream()
+                    .map(Version::getKey)
+                    .filter(link -> !parts.contains(link))
+                    .map(link -> Edit.newBuilder().setUnlink(Keys.link(link)).build())
+                    .<WritePlan.Step>map(WritePlan.UserEdit::new)
+                    .toList()));
+  }
+
+  private void checkFile(String id, Page before, Page after) {
+    Holder was = deleted.contains(id) ? null : Holder.of(before);
+    Holder is = Holder.of(after);
+    if (is == null || !is.hasStandIn()) {
+      return;
+    }
+    boolean isSame =
+        was != null && was.hasStandIn() && was.withoutStore().equals(is.withoutStore());
+    if (Chunks.isChunk(id)) {
+      if (was != null
+          && !is.hidden().entrySet().containsAll(was.hidden().entrySet())
+          && !Slots.areAllParts(id, linked.get(id))) {
+        throw refusal(id, "its size cannot be changed");
+      }
+      return;
+    }
+    compare(
+        List.of(id),
+        _ -> Slots.around(id, Chunks.FILE_SLOT),
+        (_, stored, planned) -> {
+          List<String> chunks = Slots.chunksIn(Chunks.FILE_SLOT, planned);
+          if (chunks.isEmpty() && isImport && (was == null || !was.hasStandIn())) {
+            return;
+          } else if (!isSame || !chunks.equals(Slots.chunksIn(Chunks.FILE_SLOT, stored))) {
+            requireFit(id, is, chunks);
+          }
+        });
+  }
+
+  private void requireFit(String id, Holder file, List<String> chunks) {
+    if (!file.names(chunks)) {
+      throw misfit(id);
+    }
+    compare(
+        chunks,
+        Holder::span,
+        (_, _, after) -> {
+          // The commit fails by itself for a chunk that is missing.
+          if (Holder.of(after) instanceof Holder top && top.size() != file.size()) {
+            throw misfit(id);
+          }
+        });
+  }
+
+  private <T> void compare(Collection<T> subjects, Function<T, Span> spanOf, Judge<T> judge) {
+    for (List<T> rest = List.copyOf(subjects); !rest.isEmpty(); ) {
+      List<T> some = rest.subList(0, Math.min(rest.size(), RecordSource.SPANS_PER_READ));
+      List<Span> spans = List.copyOf(Lists.transform(some, spanOf::apply));
+      List<Page> pages = source.readLeading(spans, Part.MERGED);
+      Iterator<Span> span = spans.iterator();
+      Iterator<T> subject = some.iterator();
+      for (Page page : pages) {
+        judge.judge(subject.next(), page, plan.writes().over(span.next(), page));
+      }
+      rest = rest.subList(pages.size(), rest.size());
+    }
+  }
+
+  private static Failure misfit(String id) {
+    return refusal(id, "its props '~size' and '~hash' must be those of its chunks");
+  }
+
+  private static Failure cut(ByteString link) {
+    return refusal(
+        Keys.entity(link), "its slot '%s' cannot lose its chunk".formatted(Slots.slot(link)));
+  }
+
+  private static Failure refusal(String id, String what) {
+    return INVALID_ARGUMENT.because(
+        "'%s' belongs to a file or store, so %s; leave out '~chunk' and the props that start with '~', or write the file or array itself"
+            .formatted(id, what));
+  }
+}
