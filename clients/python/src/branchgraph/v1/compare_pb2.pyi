@@ -8,16 +8,18 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class CheckPage(_message.Message):
-    __slots__ = ["problems", "records", "rest", "unreachable"]
+    __slots__ = ["damaged_files", "problems", "records", "rest", "unreachable"]
+    DAMAGED_FILES_FIELD_NUMBER: _ClassVar[int]
     PROBLEMS_FIELD_NUMBER: _ClassVar[int]
     RECORDS_FIELD_NUMBER: _ClassVar[int]
     REST_FIELD_NUMBER: _ClassVar[int]
     UNREACHABLE_FIELD_NUMBER: _ClassVar[int]
+    damaged_files: _containers.RepeatedScalarFieldContainer[str]
     problems: _containers.RepeatedScalarFieldContainer[str]
     records: int
     rest: Range
     unreachable: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, problems: _Optional[_Iterable[str]] = ..., unreachable: _Optional[_Iterable[str]] = ..., records: _Optional[int] = ..., rest: _Optional[_Union[Range, _Mapping]] = ...) -> None: ...
+    def __init__(self, problems: _Optional[_Iterable[str]] = ..., unreachable: _Optional[_Iterable[str]] = ..., records: _Optional[int] = ..., rest: _Optional[_Union[Range, _Mapping]] = ..., damaged_files: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class DiffPage(_message.Message):
     __slots__ = ["entities", "links", "rest"]
@@ -102,8 +104,9 @@ class NamedSnapshot(_message.Message):
     def __init__(self, name: _Optional[str] = ..., snapshot: _Optional[_Union[Snapshot, _Mapping]] = ..., ancestors: _Optional[_Iterable[_Union[Snapshot, _Mapping]]] = ...) -> None: ...
 
 class PageRequest(_message.Message):
-    __slots__ = ["also_from", "keep", "limit", "only", "range", "to"]
+    __slots__ = ["also_from", "files", "keep", "limit", "only", "range", "to"]
     ALSO_FROM_FIELD_NUMBER: _ClassVar[int]
+    FILES_FIELD_NUMBER: _ClassVar[int]
     FROM_FIELD_NUMBER: _ClassVar[int]
     KEEP_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
@@ -111,12 +114,13 @@ class PageRequest(_message.Message):
     RANGE_FIELD_NUMBER: _ClassVar[int]
     TO_FIELD_NUMBER: _ClassVar[int]
     also_from: _containers.RepeatedCompositeFieldContainer[Snapshot]
+    files: _containers.RepeatedScalarFieldContainer[str]
     keep: int
     limit: int
     only: Selection
     range: Range
     to: Snapshot
-    def __init__(self, to: _Optional[_Union[Snapshot, _Mapping]] = ..., range: _Optional[_Union[Range, _Mapping]] = ..., limit: _Optional[int] = ..., keep: _Optional[int] = ..., only: _Optional[_Union[Selection, _Mapping]] = ..., also_from: _Optional[_Iterable[_Union[Snapshot, _Mapping]]] = ..., **kwargs) -> None: ...
+    def __init__(self, to: _Optional[_Union[Snapshot, _Mapping]] = ..., range: _Optional[_Union[Range, _Mapping]] = ..., limit: _Optional[int] = ..., keep: _Optional[int] = ..., only: _Optional[_Union[Selection, _Mapping]] = ..., also_from: _Optional[_Iterable[_Union[Snapshot, _Mapping]]] = ..., files: _Optional[_Iterable[str]] = ..., **kwargs) -> None: ...
 
 class Range(_message.Message):
     __slots__ = ["carry", "to"]

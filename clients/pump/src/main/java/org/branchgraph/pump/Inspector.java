@@ -35,6 +35,7 @@ import org.branchgraph.api.StatusQuery;
 
 /** Digests, compares and verifies the branches of one cluster. */
 public final class Inspector {
+  private static final int FILES_PER_LOOK = 20;
   private static final int PROBLEMS_MAX = 1000;
 
   /** A hash of a branch's visible state, and its size. */
@@ -146,8 +147,10 @@ public final class Inspector {
   /** Verifies the branches, and all that they inherit. */
   public Findings check(List<String> branches) {
     Map<String, NodeStatus> before = nodes();
-    List<PageRequest> steps = steps(snapshots(branches, 0));
+    List<NamedSnapshot> latest = snapshots(branches, 0);
+    List<PageRequest> steps = steps(latest);
     SortedSet<String> problems = new TreeSet<>();
+    SortedSet<String> doubtedFiles = new TreeSet<>();
     SortedSet<String> unreachable = new TreeSet<>();
     long[] records = {0};
     BiConsumer<PageRequest, CheckPage> collect =
@@ -156,6 +159,7 @@ public final class Inspector {
               .limit(PROBLEMS_MAX - problems.size())
               .forEach(problems::add);
           unreachable.addAll(page.getUnreachableList());
+          doubtedFiles.addAll(page.getDamagedFilesList());
           records[0] += page.getRecords();
         };
     // This reads a layer's whole history, so its last step covers the others.
@@ -167,6 +171,11 @@ public final class Inspector {
         CheckPage::getRest,
         collect);
     readAll(pagesOf(CompareGrpc.getCheckGraphMethod()), steps, CheckPage::getRest, collect);
+    readAll(
+        pagesOf(CompareGrpc.getCheckGraphMethod()),
+        looksAt(List.copyOf(doubtedFiles), latest),
+        CheckPage::getRest,
+        collect);
     // A node that meets corruption gives no answer: it starts afresh, and the page is read
     // elsewhere.
     nodes()
@@ -183,6 +192,19 @@ public final class Inspector {
               }
             });
     return new Findings(List.copyOf(problems), List.copyOf(unreachable), records[0]);
+  }
+
+  /** What a branch has inherited damaged, it may have written again. */
+  private static List<PageRequest> looksAt(List<String> files, List<NamedSnapshot> latest) {
+    List<PageRequest> looks = new ArrayList<>();
+    for (int from = 0; from < files.size(); from += FILES_PER_LOOK) {
+      List<String> some = files.subList(from, Math.min(files.size(), from + FILES_PER_LOOK));
+      for (NamedSnapshot each : latest) {
+        Snapshot at = each.getSnapshot();
+        looks.add(PageRequest.newBuilder().setFrom(at).setTo(at).addAllFiles(some).build());
+      }
+    }
+    return looks;
   }
 
   private Map<String, NodeStatus> nodes() {

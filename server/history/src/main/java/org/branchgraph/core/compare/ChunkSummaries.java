@@ -13,8 +13,11 @@ import org.branchgraph.api.ArrayChange;
 import org.branchgraph.api.Chunks;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
+import org.branchgraph.api.Prop;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Slots;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
@@ -29,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * change of their owner. That comes once: on the page of its body, or else of its first such link.
  */
 public final class ChunkSummaries {
+  private final ViewReader reader;
   private final Lookups lookups;
   private final ViewDiff links;
   private final View from;
@@ -36,6 +40,7 @@ public final class ChunkSummaries {
   private final Deadline deadline;
 
   public ChunkSummaries(Router router, ViewReader reader, View from, View to, Deadline deadline) {
+    this.reader = reader;
     this.from = from;
     this.to = to;
     this.deadline = deadline;
@@ -60,7 +65,11 @@ public final class ChunkSummaries {
             firstLinks.remove(change.getId()) != null
                 || Slots.hasLayout(change.getBefore())
                 || Slots.hasLayout(change.getAfter());
-        entities.add(hasChunks ? summed(change.toBuilder()) : change);
+        if (!hasChunks) {
+          entities.add(change);
+        } else {
+          addUnlessEqual(summed(byBytes(change)), entities);
+        }
       }
     }
     firstLinks.forEach(
@@ -97,13 +106,46 @@ public final class ChunkSummaries {
     Tally tally = new Tally(arrays);
     links.forEach(Slots.all(change.getId()), deadline, tally::add);
     tally.counts.values().forEach(change::addArrays);
-    if (change.hasBefore()) {
-      change.setBefore(Slots.withRealContent(change.getBefore()));
+    return Slots.withRealContent(change.build());
+  }
+
+  /** Equal bytes are no change, however each side stores them. */
+  private EntityChange.Builder byBytes(EntityChange change) {
+    EntityState before = change.getBefore();
+    EntityState after = change.getAfter();
+    boolean areEqual =
+        Slots.isFileOf(before, after, () -> content(to, change.getId()))
+            || Slots.isFileOf(after, before, () -> content(from, change.getId()));
+    if (!areEqual) {
+      return change.toBuilder();
     }
-    if (change.hasAfter()) {
-      change.setAfter(Slots.withRealContent(change.getAfter()));
+    List<Prop> props = new ArrayList<>(before.getPropsList());
+    props.removeIf(ChunkSummaries::describesFile);
+    after.getPropsList().stream().filter(ChunkSummaries::describesFile).forEach(props::add);
+    return change.toBuilder()
+        .setBefore(
+            before.toBuilder()
+                .clearProps()
+                .addAllProps(Records.tidy(props))
+                .setContentHash(after.getContentHash())
+                .setContentSize(after.getContentSize()));
+  }
+
+  private static boolean describesFile(Prop prop) {
+    return Chunks.FILE_SLOT.equals(Slots.describedBy(prop.getName()));
+  }
+
+  private ByteString content(View view, String id) {
+    return Pages.versions(
+            reader.read(view, List.of(Spans.of(Keys.content(id))), 0, true, deadline).getFirst())
+        .getFirst()
+        .getContent();
+  }
+
+  private static void addUnlessEqual(EntityChange change, List<EntityChange> changes) {
+    if (change.getArraysCount() > 0 || !change.getBefore().equals(change.getAfter())) {
+      changes.add(change);
     }
-    return change.build();
   }
 
   /** A chunk that is replaced has two changed links in a row, and counts as written. */

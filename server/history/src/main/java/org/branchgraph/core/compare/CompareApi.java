@@ -121,7 +121,7 @@ public final class CompareApi {
         CompareGrpc.getCheckGraphMethod(),
         (from, to, branch, request, deadline) ->
             new GraphCheck(router, reader, from, to, branch)
-                .page(request.getRange(), limit(request), deadline));
+                .page(request.getRange(), limit(request), request.getFilesList(), deadline));
     servePages(
         CompareGrpc.getCheckReplicasMethod(),
         (from, to, branch, request, deadline) ->

@@ -11,6 +11,7 @@ import org.branchgraph.api.Link;
 import org.branchgraph.api.Range;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
@@ -51,13 +52,23 @@ final class GraphCheck {
     this.branch = branch;
   }
 
-  CheckPage page(Range range, int limit, Deadline deadline) {
+  CheckPage page(Range range, int limit, List<String> doubtedFiles, Deadline deadline) {
     Span span = ApiRanges.span(range);
     ChangePage changes =
         new ViewDiff(router, reader, from, to, part -> part.isData() || part == Part.OWNER_HASH)
             .page(span, limit, deadline);
     checkDemands(changes.list(), deadline);
     checkDeleted(changes.list(), deadline);
+    FileCheck files = new FileCheck(new Lookups(reader, true), to, deadline);
+    result.addAllDamagedFiles(files.damagedBy(changes.list()));
+    for (String id : doubtedFiles) {
+      Limits.checkId(id);
+      if (files.isDamaged(id)) {
+        report(
+            "the file or store '%s' does not fit its chunks; write it again, finish its import, or revert the commit that edited them"
+                .formatted(id));
+      }
+    }
     Sum open = Sum.ZERO;
     if (branch.getMirror()) {
       boolean own = branch.getOwnHashes();

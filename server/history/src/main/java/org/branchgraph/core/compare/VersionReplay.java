@@ -25,6 +25,7 @@ import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Slots;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
@@ -220,7 +221,7 @@ final class VersionReplay {
         .setUnixMillis(Math.ceilDiv(micros, 1000))
         .setUnixMicros(micros)
         .setBranch(branch.getName())
-        .setChange(change)
+        .setChange(Slots.withRealContent(change))
         .build();
   }
 

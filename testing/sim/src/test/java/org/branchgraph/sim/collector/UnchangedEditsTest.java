@@ -51,6 +51,33 @@ class UnchangedEditsTest {
   }
 
   @Test
+  void soDoesAQueryThatChangesNothing() {
+    Map<String, String> changes =
+        Map.of("a", "n += {}", "b", "n:T", "c", "l.note = null", "d", "l += {}");
+    Scene.play(
+        scene -> {
+          scene.main.write(
+              tx -> {
+                for (String id : List.of("a", "b", "c", "d", "left alone")) {
+                  tx.create(id, "T", PROPS);
+                  tx.link(id, "to", id);
+                }
+              });
+          scene.age();
+          scene.main.write(
+              tx ->
+                  List.of("a", "b", "c", "d")
+                      .forEach(
+                          id ->
+                              tx.query(
+                                  "MATCH (n {`~id`: '%s'})-[l]->() SET %s"
+                                      .formatted(id, changes.get(id)))));
+          scene.collect();
+          assertThat(entities(scene.main)).containsExactly("a", "b", "c", "d");
+        });
+  }
+
+  @Test
   @KnownIssue(
       cause = "pruning removes the fork's only record of the entity before a pass sees it",
       failsWith = "Expecting empty but was: .*empty set")

@@ -52,6 +52,7 @@ final class FileHistory {
   final List<String> steps = new ArrayList<>();
   private final World world;
   private final Choices choices;
+  private final BlindWriter blindWriter;
   private final boolean releases;
   private final Map<String, Map<String, PlainStore>> branches = new TreeMap<>();
 
@@ -70,6 +71,7 @@ final class FileHistory {
     this.world = world;
     this.releases = releases;
     choices = new Choices(world.seed());
+    blindWriter = new BlindWriter(world.seed());
     site = new Site(world, SimSpec.of(world.seed() % 5 == 3 ? 3 : 1).withRetention(20_000));
     partner = new Site(world, SimSpec.of(1).named("partner"));
     branches.put("main", Map.of());
@@ -110,6 +112,12 @@ final class FileHistory {
       commits.removeIf(made -> !made.isTagged());
       BRANCHES.forEach(this::verify);
     }
+  }
+
+  void writeBlindly() {
+    String branch = BRANCHES.get(steps.size() % BRANCHES.size());
+    steps.add(branch + " gets " + blindWriter.write(site, branch));
+    verifyAll();
   }
 
   private void edit(String branch) {

@@ -14,6 +14,11 @@ class FileHistoryTest {
   }
 
   @Test
+  void writersThatKnowNothingOfFilesLeaveThemWhole() {
+    Seeds.run(3, world -> play(world, world.seed() % 3 == 0, true));
+  }
+
+  @Test
   void whatIsCollectedComesBackWholeOrNotAtAll() {
     Seeds.run(3, world -> play(world, true));
   }
@@ -24,10 +29,17 @@ class FileHistoryTest {
   }
 
   private static void play(World world, boolean releases) {
+    play(world, releases, false);
+  }
+
+  private static void play(World world, boolean releases, boolean blindly) {
     FileHistory history = new FileHistory(world, releases);
     try {
       for (int step = 0; step < STEPS; step++) {
         history.takeRandomStep();
+        if (blindly) {
+          history.writeBlindly();
+        }
       }
       history.deleteAll();
     } catch (AssertionError | RuntimeException e) {

@@ -2,14 +2,12 @@ package org.branchgraph.sim.sync;
 
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One entity's file and arrays as plain values, and their merge as the guide describes it. */
@@ -62,9 +60,7 @@ record PlainStore(String file, String note, Map<String, Array> arrays) {
     private @Nullable PlainStore entity(
         @Nullable PlainStore base, @Nullable PlainStore source, @Nullable PlainStore target) {
       if (source == null || target == null) {
-        // To have only removed chunks is to agree with the deletion.
-        boolean agree = base != null && base.covers(source == null ? target : source);
-        return agree ? null : value(base, source, target);
+        return value(base, source, target);
       }
       PlainStore old = base == null ? EMPTY : base;
       return new PlainStore(
@@ -114,23 +110,5 @@ record PlainStore(String file, String note, Map<String, Array> arrays) {
       conflicts.add(id);
       return sourceWins ? source : target;
     }
-  }
-
-  private boolean covers(PlainStore other) {
-    Function<PlainStore, Set<Object>> outline =
-        store -> {
-          Set<Object> all = new HashSet<>(Set.of("file " + store.file, "note " + store.note));
-          store.arrays.forEach((name, array) -> all.add(name + array.metadata()));
-          return all;
-        };
-    return outline.apply(this).equals(outline.apply(other))
-        && other.arrays.entrySet().stream()
-            .allMatch(
-                each ->
-                    arrays
-                        .get(each.getKey())
-                        .chunks
-                        .entrySet()
-                        .containsAll(each.getValue().chunks.entrySet()));
   }
 }

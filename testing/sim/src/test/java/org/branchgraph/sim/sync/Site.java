@@ -180,10 +180,10 @@ final class Site {
   }
 
   /** Commits records as they are, such as those of an earlier release. */
-  void commit(String name, List<Version> records) {
+  long commit(String name, List<Version> records) {
     Gateway gateway = cluster.node(0).gateway();
     int id = branch(name).id();
-    world
+    return world
         .lane()
         .on(
             gateway.lane(),

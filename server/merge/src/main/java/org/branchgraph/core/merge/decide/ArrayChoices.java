@@ -5,20 +5,21 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.branchgraph.api.Chunks;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.Prop;
-import org.branchgraph.api.Value;
-import org.branchgraph.core.graph.PackedLists;
 import org.branchgraph.core.graph.Slots;
+import org.branchgraph.core.merge.decide.DimensionLengths.Misfit;
 import org.branchgraph.core.merge.sides.Conflicts;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides where each array of one entity comes from. A group counts as an array without chunks, and
- * so does the entity's file, whose metadata is its content, size and hash.
+ * so does the entity's file, whose metadata stands for its bytes.
  *
  * <p>An array whose metadata is the same on both sides merges chunk by chunk. Any other comes whole
  * from one side: from the one that has changed it, and if both have, that is a conflict.
@@ -43,6 +44,7 @@ final class ArrayChoices {
         List.of(new HashMap<>(), new HashMap<>(), new HashMap<>());
     final boolean[] hasOtherChunks = new boolean[TARGET + 1];
     Choice choice = Choice.BY_CHUNK;
+    boolean isGzip;
 
     boolean isChangedIn(int side) {
       return hasOtherChunks[side] || !metadata.get(side).equals(metadata.get(BASE));
@@ -63,19 +65,22 @@ final class ArrayChoices {
   private final Set<String> folders = new HashSet<>();
   private final Map<String, Array> arrays = new TreeMap<>();
 
-  /** Takes the entity in the base, the source and the target; where it is missing, an empty one. */
-  ArrayChoices(String id, List<EntityState> states) {
+  /**
+   * Takes the entity in the base, the source and the target; where it is missing, an empty one.
+   *
+   * @param files equal where those have equal bytes
+   */
+  ArrayChoices(String id, List<EntityState> states, List<Object> files) {
     this.id = id;
     this.states = states;
     states.forEach(state -> folders.addAll(Slots.arrays(state.getPropsList())));
     for (int side = BASE; side <= TARGET; side++) {
       EntityState state = states.get(side);
-      if (!state.getContentHash().isEmpty()) {
-        array(Chunks.FILE_SLOT).metadata.get(side).put(CONTENT, state.getContentHash());
-      }
+      array(Chunks.FILE_SLOT).metadata.get(side).put(CONTENT, files.get(side));
       for (Prop prop : state.getPropsList()) {
-        if (Slots.describedBy(prop.getName()) instanceof String slot) {
+        if (Slots.describedBy(prop.getName()) instanceof String slot && slot.startsWith("/")) {
           array(slot).metadata.get(side).put(prop.getName(), prop.getValue());
+          array(slot).isGzip |= GzipChunks.isNamedIn(prop.getValue().getText());
         }
       }
     }
@@ -94,10 +99,16 @@ final class ArrayChoices {
     return !array.metadata.get(SOURCE).equals(array.metadata.get(TARGET));
   }
 
-  void noteSlot(String slot, boolean changedInSource, boolean changedInTarget) {
+  void noteSlot(String slot, BooleanSupplier changedInSource, BooleanSupplier changedInTarget) {
     Array array = array(slot);
-    array.hasOtherChunks[SOURCE] |= changedInSource;
-    array.hasOtherChunks[TARGET] |= changedInTarget;
+    if (differs(array) && slot.startsWith("/")) {
+      array.hasOtherChunks[SOURCE] = array.isChangedIn(SOURCE) || changedInSource.getAsBoolean();
+      array.hasOtherChunks[TARGET] = array.isChangedIn(TARGET) || changedInTarget.getAsBoolean();
+    }
+  }
+
+  boolean isGzip(String slot) {
+    return arrays.get(Slots.arrayOf(slot, folders)) instanceof Array array && array.isGzip;
   }
 
   void decide(boolean sourceWins, Conflicts conflicts) {
@@ -125,26 +136,50 @@ final class ArrayChoices {
 
   /** Arrays from different sides must make one dataset. If not, all come from the preferred. */
   private void settleMisfit(Choice preferred, boolean disputed, Conflicts conflicts) {
-    Map<String, String> ours = claims(Choice.SOURCE, SOURCE);
-    Map<String, String> theirs = claims(Choice.TARGET, TARGET);
-    for (Map.Entry<String, String> claim : ours.entrySet()) {
-      String other = theirs.getOrDefault(claim.getKey(), claim.getValue());
-      if (!other.equals(claim.getValue())) {
-        if (!disputed) {
-          conflicts.array(id, Slots.path(claim.getKey()), List.of("", claim.getValue(), other));
-        }
-        arrays.forEach(
-            (folder, array) -> {
-              if (differs(array) && !folder.equals(Chunks.FILE_SLOT)) {
-                array.choice = preferred;
-              }
-            });
-        return;
-      }
+    Misfit misfit = lostGroup();
+    if (misfit == null) {
+      List<DimensionLengths> sides =
+          List.of(lengths(SOURCE, _ -> true), lengths(TARGET, _ -> true));
+      misfit =
+          lengths(SOURCE, Choice.SOURCE::equals)
+              .misfitWith(lengths(TARGET, Choice.TARGET::equals), sides);
     }
+    if (misfit == null) {
+      return;
+    } else if (!disputed) {
+      conflicts.array(id, Slots.path(misfit.path()), List.of("", misfit.ours(), misfit.theirs()));
+    }
+    arrays.forEach(
+        (folder, array) -> {
+          if (differs(array) && !folder.equals(Chunks.FILE_SLOT)) {
+            array.choice = preferred;
+          }
+        });
   }
 
-  /** What the arrays that come from a side say of their groups and dimensions, by path. */
+  private @Nullable Misfit lostGroup() {
+    Map<String, String> theirs = claims(Choice.TARGET, TARGET);
+    for (Map.Entry<String, String> claim : claims(Choice.SOURCE, SOURCE).entrySet()) {
+      String other = theirs.getOrDefault(claim.getKey(), claim.getValue());
+      if (!other.equals(claim.getValue())) {
+        return new Misfit(claim.getKey(), claim.getValue(), other);
+      }
+    }
+    return null;
+  }
+
+  private DimensionLengths lengths(int side, Predicate<Choice> wanted) {
+    DimensionLengths lengths = new DimensionLengths();
+    arrays.forEach(
+        (folder, array) -> {
+          if (wanted.test(array.choice) && folder.startsWith("/") && !folder.equals("/")) {
+            lengths.add(folder, array.metadata.get(side));
+          }
+        });
+    return lengths;
+  }
+
+  /** What the arrays that come from a side say of themselves and their groups, by path. */
   private Map<String, String> claims(Choice choice, int side) {
     Map<String, String> claims = new TreeMap<>();
     arrays.forEach(
@@ -161,19 +196,6 @@ final class ArrayChoices {
           if (arrays.get(group) instanceof Array parent && !parent.metadata.get(side).isEmpty()) {
             claims.put(group, "exists");
           }
-          metadata.forEach(
-              (name, value) -> {
-                if (name.startsWith(Chunks.DIMENSIONS) && value instanceof Value dimensions) {
-                  PackedLists.elements(dimensions)
-                      .map(Value::getText)
-                      .forEach(
-                          each ->
-                              claims.merge(
-                                  group + each.replaceFirst("=[0-9]+$", ""),
-                                  each,
-                                  (a, b) -> Objects.equals(a, b) ? a : a + ", " + b));
-                }
-              });
         });
     return claims;
   }

@@ -1,9 +1,9 @@
 package org.branchgraph.core.merge.decide;
 
 import static java.util.Objects.requireNonNullElse;
-import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -15,20 +15,24 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.branchgraph.api.Chunks;
+import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.Prop;
 import org.branchgraph.api.Value;
 import org.branchgraph.core.compare.Difference;
-import org.branchgraph.core.compare.Entities;
 import org.branchgraph.core.compare.RecordChange;
+import org.branchgraph.core.graph.Holder;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.PropsSize;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Slots;
+import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.merge.decide.ArrayChoices.Choice;
+import org.branchgraph.core.merge.sides.Bases;
 import org.branchgraph.core.merge.sides.Conflicts;
 import org.branchgraph.core.merge.sides.Edits;
 import org.branchgraph.core.merge.sides.MergeSide;
@@ -48,11 +52,9 @@ import org.jspecify.annotations.Nullable;
  * the first link to it, and only the collector removes it.
  */
 final class ChunkMerger {
-  private static final int ARRIVALS_AT_ONCE = 1000;
-
   private final Sides sides;
   private final Picks picks;
-  private final MergeSide liveTarget;
+  private final ChunkArrivals arrivals;
   private final Conflicts conflicts;
   private final Edits edits;
   private final WalkMemory memory;
@@ -65,9 +67,6 @@ final class ChunkMerger {
   /** The owners that are among the merge's changed entities already. */
   private final Set<String> counted = new HashSet<>();
 
-  /** The chunks that have got a link, and have yet to be looked for in the target. */
-  private final Set<String> linked = new TreeSet<>();
-
   ChunkMerger(
       Sides sides,
       Picks picks,
@@ -77,7 +76,7 @@ final class ChunkMerger {
       WalkMemory memory) {
     this.sides = sides;
     this.picks = picks;
-    this.liveTarget = liveTarget;
+    arrivals = new ChunkArrivals(sides.source(), liveTarget, edits, memory);
     this.conflicts = conflicts;
     this.edits = edits;
     this.memory = memory;
@@ -89,14 +88,24 @@ final class ChunkMerger {
     for (RecordChange link : changes.links()) {
       if (!Slots.isLink(link.key())) {
         links.add(link);
-      } else if (!Chunks.isChunk(Keys.entity(link.key()))) {
+        if (link.after() != null) {
+          Keys.ends(link.key()).forEach(arrivals::noteEnd);
+        }
+      } else if (Chunks.isChunk(Keys.entity(link.key()))) {
+        arrivals.noteChanged(Keys.entity(link.key()));
+      } else {
         remember(relinked, Keys.entity(link.key()));
       }
     }
-    return new Difference.Slice(
-        changes.entities().stream().filter(each -> !Chunks.isChunk(each.getId())).toList(),
-        links,
-        changes.resume());
+    List<EntityChange> entities = new ArrayList<>(changes.entities().size());
+    for (EntityChange change : changes.entities()) {
+      if (Chunks.isChunk(change.getId())) {
+        arrivals.noteChanged(change.getId());
+      } else {
+        entities.add(change);
+      }
+    }
+    return new Difference.Slice(entities, links, changes.resume());
   }
 
   /** Takes up, and returns, those that the merge selects of the entities whose chunks changed. */
@@ -126,9 +135,13 @@ final class ChunkMerger {
 
   /** Call once it is settled which entities exist. */
   void finish(Outcome outcome) {
-    if (owners.isEmpty()) {
-      return;
+    if (!owners.isEmpty()) {
+      mergeOwners(outcome);
     }
+    arrivals.finish();
+  }
+
+  private void mergeOwners(Outcome outcome) {
     MergeSide written = outcome.written();
     Set<String> gone = Set.copyOf(sides.target().under(written).missing(owners));
     for (String id : owners) {
@@ -140,6 +153,7 @@ final class ChunkMerger {
         SlotRows.forEach(
             id, List.of(sides.target()), (slot, row) -> fill(id, slot, row.getFirst(), List.of()));
       } else if (theirs == null) {
+        requireWholeFile(id, ours);
         SlotRows.forEach(
             id, List.of(sides.source()), (slot, row) -> fill(id, slot, List.of(), row.getFirst()));
       } else if (ours != null
@@ -149,7 +163,27 @@ final class ChunkMerger {
         edits.count(1, 0);
       }
     }
-    bringChunks();
+  }
+
+  /** An import may be under way in the source, or release 0.6.0 may have let a writer damage it. */
+  private void requireWholeFile(String id, @Nullable EntityState ours) {
+    if (ours == null || !Slots.hasStandIn(ours)) {
+      return;
+    }
+    List<Span> spans = List.of(Holder.span(id), Slots.around(id, Chunks.FILE_SLOT));
+    List<Page> pages =
+        Lists.transform(sides.source().read(spans), each -> Pages.of(each, ByteString.EMPTY));
+    List<String> top = Slots.chunksIn(Chunks.FILE_SLOT, pages.getLast());
+    if (Holder.of(pages.getFirst()) instanceof Holder file
+        && !(file.names(top) && top.stream().allMatch(chunk -> mayHaveSize(chunk, file.size())))) {
+      throw ChunkArrivals.damaged(id);
+    }
+  }
+
+  /** One that is missing is refused when it is needed. */
+  private boolean mayHaveSize(String chunk, long size) {
+    EntityState state = sides.source().states(List.of(chunk)).next();
+    return state == null || Slots.withRealContent(state).getContentSize() == size;
   }
 
   /** What the snapshots have in one slot. */
@@ -178,17 +212,23 @@ final class ChunkMerger {
     List<MergeSide> all =
         Stream.concat(Stream.of(sides.source(), sides.target()), sides.base().all().stream())
             .toList();
-    ArrayChoices choices = new ArrayChoices(id, states);
+    ArrayChoices choices = new ArrayChoices(id, states, files(id, states));
     if (choices.anyMetadataDiffers()) {
       SlotRows.forEach(
           id,
           all,
           (slot, chunks) -> {
             Row row = new Row(chunks);
-            choices.noteSlot(slot, row.isChange(row.source()), row.isChange(row.target()));
+            choices.noteSlot(
+                slot,
+                () -> isChange(row, row.source(), sides.source(), choices.isGzip(slot)),
+                () -> isChange(row, row.target(), sides.target(), choices.isGzip(slot)));
           });
     }
     choices.decide(sides.sourceWins(), conflicts);
+    if (choices.of(Chunks.FILE_SLOT) == Choice.SOURCE) {
+      requireWholeFile(id, ours);
+    }
     long before = edits.writes();
     takeMetadata(id, ours, theirs, choices);
     SlotRows.forEach(
@@ -196,18 +236,69 @@ final class ChunkMerger {
         all,
         (slot, chunks) -> {
           Row row = new Row(chunks);
-          if (!row.source().equals(row.target()) && takes(id, slot, row, choices.of(slot))) {
+          if (!row.source().equals(row.target()) && takes(id, slot, row, ours, choices)) {
             fill(id, slot, row.target(), row.source());
           }
         });
     return edits.writes() > before;
   }
 
-  private boolean takes(String id, String slot, Row row, Choice choice) {
+  /** For each of the states a value, and equal ones for equal bytes, however those are stored. */
+  private List<Object> files(String id, List<EntityState> states) {
+    List<MergeSide> readers =
+        List.of(sides.base().all().getFirst(), sides.source(), sides.target());
+    List<Object> files = new ArrayList<>();
+    for (EntityState state : states) {
+      MergeSide side = readers.get(files.size());
+      EntityState file =
+          states.stream()
+              .filter(other -> !state.getContentHash().equals(Bases.UNCLEAR_BYTES))
+              .filter(other -> Slots.isFileOf(other, state, () -> side.content(id)))
+              .findFirst()
+              .orElse(state);
+      files.add(
+          Slots.hasStandIn(file)
+              ? Maps.filterKeys(
+                  Records.byName(file.getPropsList()), Set.of(Chunks.SIZE, Chunks.HASH)::contains)
+              : file.getContentHash());
+    }
+    return files;
+  }
+
+  private boolean isChange(Row row, List<String> chunks, MergeSide side, boolean isGzip) {
+    List<MergeSide> bases = sides.base().all();
+    return row.isChange(chunks)
+        && !(isGzip
+            && bases.size() == 1
+            && areEqual(chunks, side, row.chunks().get(2), bases.getFirst()));
+  }
+
+  private static boolean areEqual(
+      List<String> one, MergeSide side, List<String> other, MergeSide itsSide) {
+    return one.size() == 1
+        && other.size() == 1
+        && GzipChunks.haveEqualValues(
+            side.content(one.getFirst()), itsSide.content(other.getFirst()));
+  }
+
+  private boolean takes(String id, String slot, Row row, EntityState ours, ArrayChoices choices) {
+    Choice choice = choices.of(slot);
+    boolean isGzip = choices.isGzip(slot);
     if (choice != Choice.BY_CHUNK) {
       return choice == Choice.SOURCE;
+    } else if (slot.equals(Chunks.FILE_SLOT)) {
+      // Both sides name the same chunk, so one of them is damaged.
+      return row.source().size() == 1
+          && ByteString.fromHex(Chunks.hashIn(row.source().getFirst()))
+              .equals(Slots.withRealContent(ours).getContentHash());
     } else if (!row.isChange(row.source()) || !row.isChange(row.target())) {
       return row.isChange(row.source());
+    } else if (isGzip && areEqual(row.source(), sides.source(), row.target(), sides.target())) {
+      return false;
+    }
+    boolean bySource = isChange(row, row.source(), sides.source(), isGzip);
+    if (!bySource || !isChange(row, row.target(), sides.target(), isGzip)) {
+      return bySource;
     }
     conflicts.chunk(id, Slots.path(slot), List.of(row.chunks().get(2), row.source(), row.target()));
     return sides.sourceWins();
@@ -242,39 +333,13 @@ final class ChunkMerger {
     for (String chunk : wanted) {
       if (!was.contains(chunk)) {
         link(id, slot, chunk, ByteString.EMPTY);
-        linked.add(chunk);
+        arrivals.need(chunk, id);
       }
-    }
-    if (linked.size() >= ARRIVALS_AT_ONCE) {
-      bringChunks();
     }
   }
 
   private void link(String id, String slot, String chunk, @Nullable ByteString value) {
     ByteString key = Keys.out(Slots.link(id, slot, chunk));
     edits.writeAtBothEnds(value == null ? Records.tombstone(key) : Records.of(key, value));
-  }
-
-  /** Copies the linked chunks that the target lacks, and the parts of those. */
-  private void bringChunks() {
-    List<String> missing = liveTarget.missing(linked);
-    linked.clear();
-    if (!sides.source().missing(missing).isEmpty()) {
-      throw INVALID_ARGUMENT.because(
-          "the source has collected a file or store that it had changed, and lacks some of its"
-              + " chunks by now; make the same change in the target");
-    }
-    // A few at a time, since a read holds all of their content.
-    for (List<String> some : Lists.partition(missing, 8)) {
-      edits.copy(sides.source(), Lists.transform(some, Entities::body));
-    }
-    for (String index : missing.stream().filter(Chunks::isIndex).toList()) {
-      List<Version> parts = sides.source().read(List.of(Slots.all(index))).getFirst();
-      for (Version part : parts) {
-        edits.writeAtBothEnds(Records.of(part.getKey(), part.getValue()));
-        linked.add(Slots.chunk(part.getKey()));
-      }
-      bringChunks();
-    }
   }
 }

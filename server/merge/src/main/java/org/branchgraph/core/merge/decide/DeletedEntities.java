@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge.decide;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -13,9 +14,13 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.branchgraph.api.Chunks;
 import org.branchgraph.api.EntityState;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Slots;
 import org.branchgraph.core.merge.sides.MergeSide;
 import org.branchgraph.core.merge.sides.Sides;
+import org.branchgraph.core.merge.sides.SlotRows;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +50,8 @@ final class DeletedEntities {
   /**
    * A fate, and what the side that has not deleted the entity has done to it.
    *
-   * @param link the outgoing key of the first link that it has added, if any
+   * @param link the outgoing key of the first link that it has added, or of a slot that it has
+   *     emptied
    * @param unexplained whether it may be the collector that removed it
    */
   record Verdict(Fate fate, boolean changed, @Nullable ByteString link, boolean unexplained) {
@@ -74,7 +80,7 @@ final class DeletedEntities {
   /**
    * What matters of an entity that one side has deleted, without the bodies, which may be large.
    */
-  private record Deletion(String id, boolean bySource, boolean changed) {}
+  private record Deletion(String id, boolean bySource, boolean changed, boolean hadSlots) {}
 
   private final Sides sides;
 
@@ -125,7 +131,9 @@ final class DeletedEntities {
     return new Deletion(
         each.id(),
         bySource,
-        sides.base().isChanged(each.base(), bySource ? each.target() : each.source()));
+        sides.base().isChanged(each.base(), bySource ? each.target() : each.source()),
+        each.base() instanceof EntityState base
+            && base.getPropsList().stream().anyMatch(prop -> Chunks.isHidden(prop.getName())));
   }
 
   private Map<String, Verdict> verdictsOn(List<Deletion> deleted) {
@@ -137,6 +145,9 @@ final class DeletedEntities {
     Map<String, ByteString> linked = new HashMap<>();
     findNewLinks(sides.target(), !sourceWins, deleted, Deletion::bySource, linked);
     findNewLinks(sides.source(), sourceWins, deleted, each -> !each.bySource(), linked);
+    deleted.stream()
+        .filter(each -> each.hadSlots() && !each.changed() && !linked.containsKey(each.id()))
+        .forEach(each -> findEmptiedSlot(each, linked));
     Map<String, Verdict> verdicts = new LinkedHashMap<>();
 
     for (Deletion each : deleted) {
@@ -167,6 +178,21 @@ final class DeletedEntities {
 
   private static List<String> ids(List<Deletion> entities, Predicate<Deletion> which) {
     return entities.stream().filter(which).map(Deletion::id).toList();
+  }
+
+  /** Zarr writes a chunk of fill values by removing it. */
+  private void findEmptiedSlot(Deletion store, Map<String, ByteString> first) {
+    List<MergeSide> all = new ArrayList<>(sides.base().all());
+    all.add(store.bySource() ? sides.target() : sides.source());
+    SlotRows.forEach(
+        store.id(),
+        all,
+        (slot, chunks) -> {
+          if (chunks.getLast().isEmpty()) {
+            String chunk = Iterables.getLast(Iterables.concat(chunks));
+            first.putIfAbsent(store.id(), Keys.out(Slots.link(store.id(), slot, chunk)));
+          }
+        });
   }
 
   /** A link with other props is a conflict of its own, so it counts only on the side that wins. */

@@ -136,6 +136,12 @@ public interface MergeSide {
         ids.iterator(), id -> Entities.state(bodies));
   }
 
+  /** As it is stored, so of a file in chunks the note. */
+  default ByteString content(String id) {
+    Page page = pages(List.of(Spans.of(Keys.content(id))), 0, true).getFirst();
+    return page.getCount() == 0 ? ByteString.EMPTY : Pages.versions(page).getFirst().getContent();
+  }
+
   default SpanReader bodies(List<String> ids) {
     return new SpanReader(Lists.transform(ids, Entities::body), some -> pages(some, 0, false));
   }
