@@ -24,6 +24,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
+import org.branchgraph.api.ImportMarks;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.DeniedException;
 import org.branchgraph.client.InvalidArgumentException;
@@ -108,6 +109,7 @@ public final class PartImporter {
   }
 
   private final Branch branch;
+  private final String message;
   private final Part part;
   private final Ledger ledger;
   private final List<Share> shares;
@@ -128,6 +130,7 @@ public final class PartImporter {
       Scratch scratch,
       Progress progress) {
     this.branch = branch;
+    this.message = options.message;
     this.part = part;
     this.ledger = Ledger.open(branch);
     this.shares = sharesOf(part, files);
@@ -343,7 +346,7 @@ public final class PartImporter {
       String step, Predicate<Kind> concerns, ToLongBiFunction<FileLoader, LoneFile> work) {
     var count = new LongAdder();
     // A workspace that is made now sees all that the other parts wrote in the last step.
-    try (Workspace workspace = new Workspace(branch)) {
+    try (Workspace workspace = new Workspace(marked())) {
       forEach(
           shares.stream().filter(share -> concerns.test(share.file().kind())).toList(),
           "files' " + step + " written",
@@ -365,6 +368,12 @@ public final class PartImporter {
           });
     }
     return count.sum();
+  }
+
+  /** The nodes let only an import make a file or store in several commits. */
+  private Branch marked() {
+    String began = ledger.propose("began", Long.toString(Retry.patiently(branch::latestStamp)));
+    return branch.withMessage(ImportMarks.marked(message, Long.parseLong(began)));
   }
 
   /** A run after the end writes nothing, so it may report success only if the rows are there. */

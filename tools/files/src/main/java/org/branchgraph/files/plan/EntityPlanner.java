@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.branchgraph.api.Chunks;
 import org.branchgraph.api.Edit;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
@@ -63,6 +64,9 @@ final class EntityPlanner {
     boolean isDescribed;
 
     boolean isDeleted;
+
+    /** Whether its row describes a file or a store. */
+    boolean holdsChunks;
 
     Subject(String id) {
       this.id = id;
@@ -148,7 +152,7 @@ final class EntityPlanner {
     plan.premises.read(
         graph,
         Premises.View.OUTGOING,
-        existing(each -> each.isSource || each.isDescribed || all),
+        existing(each -> each.isSource || each.isDescribed || each.holdsChunks || all),
         link -> judge(link, requireNonNull(batch.get(link.source())), Role.SOURCE));
     Consumer<Link> judgeAtTarget =
         link -> judge(link, requireNonNull(batch.get(link.target())), Role.TARGET);
@@ -170,7 +174,12 @@ final class EntityPlanner {
   private void update(Subject subject, @Nullable Entity old, Entity row, Collection<Sheet> sheets) {
     plan.entities.increment();
     plan.listedRows.addEntity(row.id());
-    var change = new EntityWrite(old, row, sheets, options);
+    subject.holdsChunks = SlotPlanner.holdsChunks(row);
+    if (subject.holdsChunks) {
+      SlotPlanner.addRow(plan, subject.rows.getLast(), row, old);
+    }
+    Entity rest = subject.holdsChunks && old != null ? SlotPlanner.withoutChunks(row) : row;
+    var change = new EntityWrite(old, rest, sheets, options);
     Fact at = subject.rows.isEmpty() ? subject.firstMention : subject.rows.getLast();
     if (at != null && (old == null || !subject.rows.isEmpty())) {
       change.refusal().ifPresent(cause -> plan.refusals.offer(at, cause));
@@ -187,7 +196,8 @@ final class EntityPlanner {
     if (subject.id.equals(ROOT)) {
       return;
     }
-    boolean left = old != null && plan.replacedTypes.contains(old.type());
+    boolean left =
+        old != null && plan.replacedTypes.contains(old.type()) && !Chunks.isChunk(subject.id);
     Fact mention = subject.firstMention;
     if (old == null && mention != null && options.endSeparator == null) {
       plan.joinedEnds.addMissing(mention);
@@ -237,7 +247,14 @@ final class EntityPlanner {
   }
 
   private void judge(Link link, Subject subject, Role end) {
-    if (subject.isDeleted) {
+    if (SlotPlanner.isSlot(link)) {
+      if (Chunks.isChunk(link.source())) {
+        staging.pass(link, Tag.STAYS);
+      } else if (end == Role.SOURCE) {
+        SlotPlanner.addLink(plan, Fact.of(link, Tag.STAYS, 0, 0, -1), link);
+      }
+      return;
+    } else if (subject.isDeleted) {
       boolean blocks = end == Role.TARGET && !link.source().equals(ROOT);
       staging.pass(link, blocks ? Tag.BLOCKS : Tag.GOES);
       return;

@@ -3,6 +3,7 @@ package org.branchgraph.files.plan;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
+import org.branchgraph.api.Chunks;
 import org.branchgraph.api.Edit;
 import org.branchgraph.client.Entity;
 import org.branchgraph.files.Graph;
@@ -66,7 +67,7 @@ public final class EntityWrite {
 
   /** Left alone, the prop of an end would go on naming a link that is gone. */
   private static boolean clears(Sheet sheet, String prop, ImportOptions options) {
-    return (options.existing.replaces() && sheet.entities.covers(prop))
+    return (options.existing.replaces() && sheet.entities.covers(prop) && !Chunks.isHidden(prop))
         || prop.equals(sheet.propNaming(Role.SOURCE))
         || prop.equals(sheet.propNaming(Role.TARGET));
   }

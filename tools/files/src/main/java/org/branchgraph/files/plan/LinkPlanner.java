@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.branchgraph.api.Chunks;
 import org.branchgraph.api.Edit;
 import org.branchgraph.client.Link;
 import org.branchgraph.client.Link.Origin;
@@ -151,10 +152,19 @@ final class LinkPlanner {
       if (fact.tag() == Tag.OWN || fact.tag() == Tag.UNLISTED) {
         old.released.addAll(staging.table(fact).originsIn(link, fact.reach()));
       }
+    } else if (SlotPlanner.isSlot(link) && !Chunks.isChunk(link.source())) {
+      SlotPlanner.addLink(plan, fact, link);
     } else if (plan.outline.isLinkKept(fact.number())) {
+      if (!SlotPlanner.isSlot(link)
+          && (Chunks.isChunk(link.source()) || Chunks.isChunk(link.target()))) {
+        plan.refusals.offer(fact, "only its file or store may link a chunk; remove this row");
+      }
       rows.add(new Listed(fact, link, new HashSet<>(link.origins())));
     } else {
       plan.skipped.increment();
+      if (SlotPlanner.isSlot(link) && plan.outline.isSourceKept(fact.number())) {
+        plan.refusals.offer(fact, "a file or store would lack this chunk; give that a row too");
+      }
     }
     return link;
   }

@@ -46,7 +46,11 @@ public final class Outline {
   }
 
   boolean isLinkKept(long link) {
-    return !has(sources.get(link), DROPPED) && !has(targets.get(link), DROPPED);
+    return isSourceKept(link) && !has(targets.get(link), DROPPED);
+  }
+
+  boolean isSourceKept(long link) {
+    return !has(sources.get(link), DROPPED);
   }
 
   public boolean isHead(long entity) {

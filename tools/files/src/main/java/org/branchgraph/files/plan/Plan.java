@@ -56,6 +56,15 @@ public final class Plan {
 
   final Sorter entityChanges;
 
+  /** What the files and the branch say of files and stores, for the {@link SlotPlanner}. */
+  final Sorter slots;
+
+  /** Each is right whatever others write meanwhile, once all chunks are there. */
+  final Sorter fileChanges;
+
+  /** The metadata that commits leave out of {@link #newEntities}. */
+  final Sorter newStores;
+
   /** The entities of the outline, with their numbers. */
   final Sorter ids;
 
@@ -104,6 +113,9 @@ public final class Plan {
     this.reachChanges = new Sorter(scratch);
     this.entityChanges = new Sorter(scratch);
     this.newLinks = new Sorter(scratch);
+    this.slots = new Sorter(scratch);
+    this.fileChanges = new Sorter(scratch);
+    this.newStores = new Sorter(scratch);
     this.premises = new Premises(staging, scratch);
     this.joinedEnds = new JoinedEnds(scratch);
     this.listedRows = new ListedRows(staging.options, scratch);
@@ -138,6 +150,7 @@ public final class Plan {
     }
     junctionLinks.findFar();
     staging.byEnds.forEachRange(facts -> new LinkPlanner(this).run(facts));
+    slots.forEachRange(facts -> SlotPlanner.run(this, facts));
     movedKeys.forEach((row, old) -> refusals.offer(row, LinkPlanner.mayCorrect(old)));
     refusals.ifAny(this::refuse);
     if (overlaps && !resumed) {
@@ -185,7 +198,7 @@ public final class Plan {
   }
 
   public long edits() {
-    return steps().stream().mapToLong(Sorter::size).sum();
+    return steps().stream().mapToLong(Sorter::size).sum() + fileChanges.size();
   }
 
   /** Plans edits to a link of a row. A first import has no reach to keep consistent. */

@@ -42,7 +42,8 @@ public final class PlanWriter {
    * each plan is smaller than the last, however busy the branch is.
    */
   public boolean write(boolean isLoaded) {
-    progress.begin("changes written", plan.edits() - (isLoaded ? plan.creations() : 0));
+    progress.begin(
+        "changes written", plan.edits() + (isLoaded ? -plan.creations() : plan.newStores.size()));
     if (!isLoaded) {
       plan.newEntities.forEachRange(edits -> write(edits, this::create));
     }
@@ -51,7 +52,17 @@ public final class PlanWriter {
         step.forEachRange(edits -> write(edits, batch -> change(groupsOf(batch), true)));
       }
     }
+    if (!isOutdated) {
+      plan.fileChanges.forEachRange(edits -> write(edits, this::commitAsTheyAre));
+    }
+    if (!isOutdated && !isLoaded) {
+      plan.newStores.forEachRange(edits -> write(edits, this::commitAsTheyAre));
+    }
     return !isOutdated;
+  }
+
+  private void commitAsTheyAre(List<Fact> batch) {
+    commits.commit(Isolation.WEAK, transaction -> add(batch, transaction));
   }
 
   /** For an empty branch: writes the new entities and links by files, or else nothing. */
@@ -142,6 +153,7 @@ public final class PlanWriter {
   }
 
   private static void add(List<Fact> facts, Transaction transaction) {
-    facts.forEach(fact -> fact.edits().forEach(transaction::edit));
+    facts.forEach(
+        fact -> fact.edits().forEach(edit -> transaction.edit(SlotPlanner.withoutMetadata(edit))));
   }
 }

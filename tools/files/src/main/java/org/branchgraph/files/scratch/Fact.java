@@ -129,6 +129,11 @@ public record Fact(
     return new Fact(place(id), id, tag, file, line, number, body, reach);
   }
 
+  /** The same as a part of an entity, whose id stands for its reach. Its parts sort together. */
+  public Fact within(String id, String part, Tag role) {
+    return new Fact(place(id), (char) id.length() + id + part, role, file, line, number, body, id);
+  }
+
   public static Fact of(Entity entity, int file, long line) {
     return new Fact(
         place(entity.id()), entity.id(), Tag.ROW, file, line, -1, body(Edits.encode(entity)));
