@@ -202,13 +202,11 @@ def test_setting_all_props_leaves_a_file_whole(branch: Branch, change: str) -> N
 
 
 @pytest.mark.parametrize("size", [2 * MIB, None])
-def test_a_file_with_another_size_than_its_chunks_is_refused(branch: Branch, size: Any) -> None:
+def test_a_file_cannot_get_another_size_than_its_chunks(branch: Branch, size: Any) -> None:
     write(branch, "f", noise(3 * MIB))
-    stamp = branch.write_frame(pd.DataFrame({"~size": [size]}, ["f"]))
-    with pytest.raises(NotFound, match="revert that commit"):
-        read(branch, "f")
-    assert stamp is not None
-    branch.revert(stamp)
+    branch.write_frame(pd.DataFrame({"~size": [size]}, ["f"]))
+    with pytest.raises(InvalidArgument, match="'f' belongs to a file or store"):
+        branch.run(lambda tx: tx.set("f", {"~size": size}))
     assert read(branch, "f") == noise(3 * MIB)
 
 

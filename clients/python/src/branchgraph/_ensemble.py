@@ -21,6 +21,7 @@ Metadata = dict[str, Any]
 
 _DIMENSION = "branch"
 _DOCUMENT = "zarr.json"
+_GZIP_TIME = re.compile(rb"(?<=\x1f\x8b\x08\x00).{4}", re.DOTALL)
 
 # Readers decode values by these attributes, so they must agree. Any other that differs is dropped.
 _DECODING = {
@@ -153,10 +154,22 @@ class EnsembleKeys(Keys):
         if key not in self._checked:
             with ThreadPoolExecutor(_chunks.UNDER_WAY_MAX) as threads:
                 chunks = list(threads.map(chunk, self._members))
-            for member, each in zip(self._members, chunks, strict=True):
-                if each != chunks[0]:
+            others = {
+                each: member
+                for member, each in zip(self._members, chunks, strict=True)
+                if each != chunks[0]
+            }
+            first = self._without_times(self._members[0], key) if others else None
+            for member in others.values():
+                if first is None or first != self._without_times(member, key):
                     raise self._refusal(member, f"their coordinates differ in {key}")
             self._checked.add(key)
+
+    def _without_times(self, member: SnapshotKeys, key: str) -> bytes | None:
+        """A chunk under gzip, whose headers say when it was written. None for any other."""
+        array = json.loads(self._layout.documents[f"{self._layout.array_of(key)}{_DOCUMENT}"])
+        found = member.read(key) if 'gzip"' in json.dumps(array["codecs"]) else None
+        return None if found is None else _GZIP_TIME.sub(bytes(4), found[0])
 
     def _chunk_keys(self, prefix: str) -> list[str]:
         return [key for key in self._all_chunk_keys() if key.startswith(prefix)]

@@ -1,7 +1,9 @@
 """Files of any size."""
 
 import io
+import logging
 import operator
+import sys
 import threading
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
@@ -18,6 +20,8 @@ from branchgraph.v1.transactions_pb2 import Get, Request
 if TYPE_CHECKING:
     from branchgraph._branch import Branch
     from branchgraph._transaction import Transaction
+
+_log = logging.getLogger("branchgraph")
 
 _SLOT = "file"
 _HASH_DIGITS = 32
@@ -59,7 +63,8 @@ class _Hold:
 class FileWriter(io.BufferedIOBase):
     """A new file, which appears in one commit: at the clean end of its `with`, or else at `close`.
 
-    One that is never closed, or has met an error, does not appear.
+    One that is never closed, has met an error, or is closed while a new exception passes, does not
+    appear.
     """
 
     mode = "wb"
@@ -73,6 +78,8 @@ class FileWriter(io.BufferedIOBase):
         self._hold: _Hold | None = None
         self._size = 0
         self._in_with = False
+        self._handled_at_open = sys.exc_info()[1]
+        self._has_lost_wrapper = False
 
     def writable(self) -> bool:
         return True
@@ -97,10 +104,25 @@ class FileWriter(io.BufferedIOBase):
 
     def close(self) -> None:
         """Inside `with` it does not commit, since a wrapper closes its file after an error too."""
-        if not self.closed:
+        if self._has_lost_wrapper:
+            self._has_lost_wrapper = False
+        elif not self.closed:
             super().close()
             if not self._in_with:
-                self._commit()
+                self._commit_unless_interrupted()
+
+    def _dealloc_warn(self, wrapper: object) -> None:
+        """A wrapper of `io` that is garbage calls this before `close`, which is then not meant."""
+        self._has_lost_wrapper = True
+
+    def _commit_unless_interrupted(self) -> None:
+        passing = sys.exc_info()[1]
+        if passing is None or passing is self._handled_at_open:
+            self._commit()
+            return
+        self._drop()
+        # An error of its own would take the place of the one that the program expects.
+        _log.warning("%r was not stored, since it was closed during %r", self.name, passing)
 
     def __enter__(self) -> "FileWriter":
         self._in_with = True

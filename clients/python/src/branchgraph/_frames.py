@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
-from branchgraph import _columns, _values
+from branchgraph import _chunks, _columns, _values
 from branchgraph._columns import Exists, Run
 from branchgraph._compare import Row
 from branchgraph._errors import InvalidArgument
@@ -308,6 +308,8 @@ def link_pieces(table: Any) -> list[tuple[list[bytes], str]]:
     props = {_link_prop(label, labels): values for label, values in columns.items()}
     edits: dict[tuple[str, ...], bytes] = {}  # The last of a name wins, as in one commit.
     for row, (source, type, target, key) in enumerate(zip(*ends, strict=True)):
+        if type == _chunks.TYPE and str(target).startswith(_chunks.TYPE + "/"):
+            continue  # It belongs to a file or store, which may have been written since.
         given = {name: values[row] for name, values in props.items() if values[row] is not None}
         edit = link_edit(source, type, target, given, key)
         edits[source, type, target, edit.link.key] = edit.SerializeToString()

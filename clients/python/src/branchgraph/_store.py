@@ -235,7 +235,7 @@ class TransactionKeys(Keys):
             expected = {_METADATA + relied_on: layout.documents.get(relied_on)}
             _values.encode_props(expected, edit.prepare.expected)
         _chunks.edit(self.tx, edit)
-        if not layout.documents and not layout.is_kept:
+        if not layout.is_kept:  # A node of release 0.6.0 keeps only what it makes.
             self.tx.keep(self.id)
             layout.is_kept = True
         self._prepared |= {relied_on, None}
@@ -244,9 +244,9 @@ class TransactionKeys(Keys):
         document: str | bytes | None = value
         if value is not None and value.isascii():  # As text, a diff can show it.
             document = value.decode()
+        self._prepare(layout, key)
         if document == layout.documents.get(key):  # A write would conflict with all readers.
             return
-        self._prepare(layout, key)
         dimensions = None if value is None else _dimensions(key, value)
         self.tx.set(self.id, {_METADATA + key: document, _DIMENSIONS + key: dimensions})
         if document is None:
@@ -266,6 +266,7 @@ class TransactionKeys(Keys):
             self._loosen(layout)
         if inline is not None:
             self.tx.put(chunk, _chunks.TYPE, content=inline)
+            self.tx._inline_chunks = min(self.tx._inline_chunks + 1, _INLINE_EDITS_MAX // 2)
         _chunks.edit(self.tx, EditChunks(id=self.id, set=Slot(key="/" + key, chunk=chunk)))
 
     def _loosen(self, layout: Layout) -> None:

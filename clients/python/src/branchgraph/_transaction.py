@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import Future
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, Literal, NoReturn
+from weakref import WeakValueDictionary
 
 from branchgraph import _chunks, _query, _values
 from branchgraph._conversation import Conversation
@@ -64,6 +65,8 @@ class Transaction:
         self._has_read_frame = False
         self._edited = EditedCells()
         self._edit_bytes = 0
+        self._inline_chunks = 0  # Each counts only for the edit that links it.
+        self._stores: WeakValueDictionary[str, TransactionKeys] | None = None
         self._state: Literal["open", "committing", "rolled back"] = "open"
         self._outcome: Future[int] | None = None
 
@@ -175,7 +178,11 @@ class Transaction:
         from branchgraph._zarr import ZarrStore
 
         read_only = bool(self._conversation._begin.at) or self._branch.mirror
-        return ZarrStore(TransactionKeys(self, text("an id", id)), read_only)
+        with self._lock:  # Writers of one store must share what they know of it.
+            if self._stores is None:
+                self._stores = WeakValueDictionary()
+            keys = self._stores.setdefault(text("an id", id), TransactionKeys(self, id))
+        return ZarrStore(keys, read_only)
 
     def _require_open(self) -> None:
         if self._state != "open":
@@ -514,7 +521,8 @@ class Transaction:
             if self._state != "open":
                 raise _over()
             # The node checks every limit; these two bound the buffer.
-            if self._edit_count + count > _EDITS_MAX or self._edit_bytes + size > _BYTES_MAX:
+            counted = self._edit_count - self._inline_chunks
+            if counted + count > _EDITS_MAX or self._edit_bytes + size > _BYTES_MAX:
                 raise InvalidArgument(
                     "a transaction holds at most 100,000 edits and 64 MiB;"
                     " split the work into several"
