@@ -252,3 +252,13 @@ def test_a_chunk_counts_as_one_edit(branch: Branch) -> None:
         for _ in range(98_990):
             tx.keep("results")
     assert tx.stamp
+
+
+def test_cached_frames_follow_the_parents_chunks(branch: Branch) -> None:
+    for version in (0, 1):
+        write(branch, version)
+        with branch.fork(f"{branch.name}-{version}").transaction() as tx:
+            ids = {each.id for each in tx.scan()}
+            assert set(tx.entities_frame().index) == ids
+            targets = {link.target for id in ids for link in tx.links_from(id)}
+            assert set(tx.links_frame().target) == targets

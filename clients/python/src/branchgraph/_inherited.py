@@ -76,6 +76,8 @@ class InheritedFrames:
                 page = self._nodes.call("Compare/Diff", request, compare_pb2.DiffPage, patience)
             except Error:
                 return None
+            if page.hides_chunks:
+                return None
             differences.MergeFrom(page)
             if not page.HasField("rest"):
                 whole = not any(change.after.summarized for change in differences.entities)

@@ -22,14 +22,16 @@ class CheckPage(_message.Message):
     def __init__(self, problems: _Optional[_Iterable[str]] = ..., unreachable: _Optional[_Iterable[str]] = ..., records: _Optional[int] = ..., rest: _Optional[_Union[Range, _Mapping]] = ..., damaged_files: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class DiffPage(_message.Message):
-    __slots__ = ["entities", "links", "rest"]
+    __slots__ = ["entities", "hides_chunks", "links", "rest"]
     ENTITIES_FIELD_NUMBER: _ClassVar[int]
+    HIDES_CHUNKS_FIELD_NUMBER: _ClassVar[int]
     LINKS_FIELD_NUMBER: _ClassVar[int]
     REST_FIELD_NUMBER: _ClassVar[int]
     entities: _containers.RepeatedCompositeFieldContainer[EntityChange]
+    hides_chunks: bool
     links: _containers.RepeatedCompositeFieldContainer[LinkChange]
     rest: Range
-    def __init__(self, entities: _Optional[_Iterable[_Union[EntityChange, _Mapping]]] = ..., links: _Optional[_Iterable[_Union[LinkChange, _Mapping]]] = ..., rest: _Optional[_Union[Range, _Mapping]] = ...) -> None: ...
+    def __init__(self, entities: _Optional[_Iterable[_Union[EntityChange, _Mapping]]] = ..., links: _Optional[_Iterable[_Union[LinkChange, _Mapping]]] = ..., rest: _Optional[_Union[Range, _Mapping]] = ..., hides_chunks: bool = ...) -> None: ...
 
 class DigestPage(_message.Message):
     __slots__ = ["entities", "high", "links", "low", "rest"]

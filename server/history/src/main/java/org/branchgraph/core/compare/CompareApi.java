@@ -111,8 +111,7 @@ public final class CompareApi {
             gate.pass(request, deadline, () -> table.page(request, deadline)));
     servePages(
         CompareGrpc.getDiffMethod(),
-        (from, to, branch, request, deadline) ->
-            diff(selected(from, to, request, deadline), request));
+        (from, to, branch, request, deadline) -> diff(from, to, request, deadline));
     servePages(
         CompareGrpc.getDigestMethod(),
         (from, to, branch, request, deadline) ->
@@ -208,18 +207,22 @@ public final class CompareApi {
     return new Difference(router, reader, from, to).page(span, limit(request), deadline);
   }
 
-  private Difference.Slice selected(View from, View to, PageRequest request, Deadline deadline) {
+  private DiffPage diff(View from, View to, PageRequest request, Deadline deadline) {
+    Difference.Slice stored = slice(from, to, request, deadline);
+    Difference.Slice summed = new ChunkSummaries(router, reader, from, to, deadline).of(stored);
+    Difference.Slice selected = selected(summed, from, to, request, deadline);
+    DiffPage.Builder page = selected.toPage().setHidesChunks(!summed.equals(stored));
+    rest(selected, request).ifPresent(page::setRest);
+    return page.build();
+  }
+
+  private Difference.Slice selected(
+      Difference.Slice slice, View from, View to, PageRequest request, Deadline deadline) {
     Lookups lookups = new Lookups(reader);
     return new Selector(
             request.getOnly(),
             List.of(lookups.source(from, deadline), lookups.source(to, deadline)))
-        .pick(
-            newToAll(
-                new ChunkSummaries(router, reader, from, to, deadline)
-                    .of(slice(from, to, request, deadline)),
-                to,
-                request,
-                deadline));
+        .pick(newToAll(slice, to, request, deadline));
   }
 
   /** Leaves out what one of the request's further starting points has already. */
@@ -241,12 +244,6 @@ public final class CompareApi {
             .filter(it -> it.getArraysCount() > 0 || kept.contains(it))
             .toList();
     return new Difference.Slice(entities, left.links(), left.resume());
-  }
-
-  private static DiffPage diff(Difference.Slice slice, PageRequest request) {
-    DiffPage.Builder page = slice.toPage();
-    rest(slice, request).ifPresent(page::setRest);
-    return page.build();
   }
 
   private static DigestPage digest(Difference.Slice slice, PageRequest request) {
