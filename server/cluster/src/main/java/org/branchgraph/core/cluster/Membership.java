@@ -440,6 +440,7 @@ public final class Membership {
             .setDiskUse(diskUse())
             .addAllRivals(rejoining.rivals())
             .addAllUnderRepair(hosting.underRepair())
+            .addAllUnlisted(hosting.unlisted())
             .setNewestVersion(parts.spoken().newest())
             .setKnownOld(parts.replication().isKnownOld())
             .addAllDoubted(parts.replication().doubted())

@@ -23,6 +23,8 @@ import org.branchgraph.core.cluster.NodeParts;
 import org.branchgraph.core.cluster.NodeRoster;
 import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.cluster.Tenancy;
+import org.branchgraph.core.cluster.recovery.InventoryRequest;
+import org.branchgraph.core.cluster.recovery.NodeInventory;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.log.Member;
@@ -37,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
+
 /**
  * Brings this node's replicas into line with its {@link Assignments}, round after round. It lives
  * on the control lane.
@@ -44,6 +47,10 @@ import org.slf4j.LoggerFactory;
 public final class Hosting {
   static final Method<Empty, Empty> FLUSH =
       new Method<>("cluster.flush", Empty.parser(), Empty.parser());
+
+  /** Describes a node's replicas, and changes none. */
+  public static final Method<InventoryRequest, NodeInventory> INVENTORY =
+      new Method<>("cluster.inventory", InventoryRequest.parser(), NodeInventory.parser());
 
   private static final Logger LOG = LoggerFactory.getLogger(Hosting.class);
   private static final long RETRY_MILLIS = 500;
@@ -59,6 +66,7 @@ public final class Hosting {
   private final Vacancies vacancies;
   private final Assignments assignments;
   private final OpenReplicas open;
+  private final Departures departures;
   private final ReplicaRemoval removal;
   private final Set<Integer> underRepair = new TreeSet<>();
   private final Batcher<Done, Done> rounds;
@@ -80,7 +88,8 @@ public final class Hosting {
     rangeOwners = new StoreRangeOwners(store, vacancies);
     assignments = new Assignments(self);
     open = new OpenReplicas(lane, store, replication, sites, rangeOwners, farewells);
-    removal = new ReplicaRemoval(lane, parts.setAside(), assignments, rangeOwners, open, farewells);
+    departures = new Departures(parts.rpc(), store, this::reconcileSoon);
+    removal = new ReplicaRemoval(parts, rangeOwners, open, farewells, departures);
     rangeOwners.all().forEach(tenancy -> underRepair.add(tenancy.getGroup()));
     rounds = new Batcher<>(lane, unused -> reconcile());
     parts
@@ -187,6 +196,11 @@ public final class Hosting {
   public List<Integer> underRepair() {
     underRepair.removeIf(group -> !store.hasDamageMark(group));
     return List.copyOf(underRepair);
+  }
+
+  /** The groups whose replicas are kept here, though the catalog does not list them. */
+  public List<Integer> unlisted() {
+    return departures.unconfirmed();
   }
 
   private void reconcileSoon() {

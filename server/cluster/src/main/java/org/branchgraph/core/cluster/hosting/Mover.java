@@ -185,7 +185,7 @@ public final class Mover {
       } else if (group.getUnconfirmed()) {
         confirm(group);
         return;
-      } else if (stray(id) != null) {
+      } else if (stray(id) != null && !mayHaveForgottenMove(group)) {
         removeStray(id);
       } else if (change != null) {
         carryOut(group, change);
@@ -222,6 +222,12 @@ public final class Mover {
         .filter(member -> !listed.contains(member))
         .findFirst()
         .orElse(null);
+  }
+
+  /** A listed member is no voter. Its successor must stay until the catalog is corrected. */
+  private boolean mayHaveForgottenMove(Shard group) {
+    return ClusterVersion.isInForce(ClusterVersion.SINCE_0_5_0, catalog.view())
+        && !site.log(group.getId()).members().containsAll(group.getMembersList());
   }
 
   private void removeStray(int id) {

@@ -7,41 +7,52 @@ import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.cluster.GroupChanges;
+import org.branchgraph.core.cluster.NodeParts;
 import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.cluster.Tenancy;
-import org.branchgraph.core.cluster.recovery.SetAside;
 import org.branchgraph.core.cluster.recovery.SetAside.History;
+import org.branchgraph.core.cluster.recovery.SetAside;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.Cursor;
+import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Store;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
+
 /**
- * Erases the replicas that the catalog no longer wants here. If one may hold commits that no
- * majority has, a copy of the store is set aside first. On the control lane.
+ * Erases the replicas that the catalog no longer wants here, but never on its word alone: either
+ * the group has gone on without the replica, or that holds no record, or a copy of the store is set
+ * aside first. On the control lane.
  */
 final class ReplicaRemoval {
   private static final Logger LOG = LoggerFactory.getLogger(Hosting.class);
 
   private final Lane lane;
+  private final Store store;
   private final SetAside setAside;
   private final Assignments assignments;
   private final StoreRangeOwners rangeOwners;
   private final OpenReplicas open;
   private final Farewells farewells;
+  private final Departures departures;
   private @Nullable History history;
 
   ReplicaRemoval(
-      Lane lane,
-      SetAside setAside,
-      Assignments assignments,
+      NodeParts parts,
       StoreRangeOwners rangeOwners,
       OpenReplicas open,
-      Farewells farewells) {
-    this.lane = lane;
-    this.setAside = setAside;
-    this.assignments = assignments;
+      Farewells farewells,
+      Departures departures) {
+    lane = parts.rpc().lane();
+    store = parts.store();
+    setAside = parts.setAside();
+    assignments = new Assignments(parts.rpc().self());
+    this.departures = departures;
     this.rangeOwners = rangeOwners;
     this.open = open;
     this.farewells = farewells;
@@ -54,12 +65,18 @@ final class ReplicaRemoval {
    */
   void dismiss(CatalogView view, List<Tenancy> unwanted) {
     List<Tenancy> waiting = new ArrayList<>();
+    List<Tenancy> dropped = new ArrayList<>();
     boolean urgent = false;
+    departures.retain(unwanted);
     for (Tenancy tenancy : unwanted) {
       Shard row = PlacedGroups.get(view, tenancy.getGroup());
       List<Member> silent = farewells.silentVoters(tenancy.getGroup());
-      if (silent == null) {
+      if (row != null && !departures.isConfirmed(tenancy, GroupChanges.hosts(view, row))) {
+        continue;
+      } else if (silent == null) {
         waiting.add(tenancy);
+      } else if (row == null && holdsRecords(tenancy)) {
+        dropped.add(tenancy);
       } else if (silent.isEmpty() || row == null) {
         destroy(tenancy);
       } else {
@@ -75,6 +92,21 @@ final class ReplicaRemoval {
       keep("replaced while this node was away, and a former peer is silent", waiting);
       waiting.forEach(this::destroy);
     }
+    if (!dropped.isEmpty()) {
+      keep("dropped as empty, but have records here", dropped);
+      dropped.forEach(this::destroy);
+    }
+  }
+
+  private boolean holdsRecords(Tenancy tenancy) {
+    KeyRange records = KeyRange.ofPositions(Column.GRAPH, tenancy.getFrom(), tenancy.getTo());
+    return lane.offload(
+            () -> {
+              try (Cursor cursor = store.scanOnce(records)) {
+                return cursor.valid();
+              }
+            })
+        .await();
   }
 
   /** Returns the replicas of which it has set a copy aside. */

@@ -37,8 +37,6 @@ import org.branchgraph.core.shard.state.LayerHolds;
 
 /** Collects what the nodes have left, for a revival to plan from. It changes no replica. */
 public final class Inventories {
-  private static final Method<Empty, NodeInventory> TAKE =
-      new Method<>("cluster.inventory", Empty.parser(), NodeInventory.parser());
 
   /** The request is the newest catalog that is known to be committed. */
   private static final Method<Delta, Delta> FORESEE =
@@ -63,7 +61,7 @@ public final class Inventories {
     this.survey = survey;
     this.hosting = hosting;
     this.sites = sites;
-    rpc.serve(TAKE, (slot, request) -> takeHere());
+    rpc.serve(Hosting.INVENTORY, (slot, request) -> takeHere(request.getGroupsList()));
     rpc.serve(FORESEE, (slot, committed) -> foreseeHere(committed));
   }
 
@@ -97,13 +95,13 @@ public final class Inventories {
 
   /** Throws unless all of the nodes answer. */
   List<ReplicaInventory> replicasOn(List<String> nodes, Deadline deadline) {
-    Empty request = Empty.getDefaultInstance();
+    InventoryRequest request = InventoryRequest.getDefaultInstance();
 
     return Parallel.map(
             lane,
             nodes,
             NODES_AT_ONCE,
-            node -> rpc.call(node, Exchange.CONTROL_SLOT, TAKE, request, deadline).await())
+            node -> rpc.call(node, Exchange.CONTROL_SLOT, Hosting.INVENTORY, request, deadline).await())
         .stream()
         .flatMap(node -> node.getReplicasList().stream())
         .toList();
@@ -125,11 +123,13 @@ public final class Inventories {
     return catalog.successions().foresee(entries, committed);
   }
 
-  private NodeInventory takeHere() {
+  private NodeInventory takeHere(List<Integer> groups) {
     List<Promise<ReplicaInventory>> replicas = new ArrayList<>();
     for (Tenancy tenancy : hosting.openTenancies()) {
-      Site site = sites.apply(tenancy.getGroup());
-      replicas.add(lane.on(site.lane(), () -> describe(site, tenancy)));
+      if (groups.isEmpty() || groups.contains(tenancy.getGroup())) {
+        Site site = sites.apply(tenancy.getGroup());
+        replicas.add(lane.on(site.lane(), () -> describe(site, tenancy)));
+      }
     }
     NodeInventory.Builder inventory = NodeInventory.newBuilder();
     Promise.awaitAll(replicas).stream()

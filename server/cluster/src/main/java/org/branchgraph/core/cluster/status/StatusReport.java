@@ -199,6 +199,9 @@ public final class StatusReport {
             .map(node -> node.getKey().getName())
             .toList());
     addProblem(
+        "Kept though the catalog does not list it, since no listed replica is known to have its data",
+        onNodes(NodeReport::getUnlistedList, PlacedGroups::name));
+    addProblem(
         "A copy was given up, since the disk has no room for it",
         onNodes(NodeReport::getWithoutRoomList, PlacedGroups::name));
     addProblem(
