@@ -11,9 +11,10 @@ from google.protobuf import symbol_database as _symbol_database
 _sym_db = _symbol_database.Default()
 
 
+from branchgraph.v1 import cluster_pb2 as branchgraph_dot_v1_dot_cluster__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1f\x62ranchgraph/v1/lost_nodes.proto\x12\x0e\x62ranchgraph.v1\"(\n\x08LostNode\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\x0e\n\x06others\x18\x02 \x03(\t\"r\n\rLostNodeReply\x12\x10\n\x08released\x18\x01 \x01(\r\x12\x0f\n\x07running\x18\x02 \x01(\x08\x12\x11\n\tunreached\x18\x03 \x03(\t\x12\x13\n\x0bquarantined\x18\x04 \x03(\t\x12\x16\n\x0eothers_running\x18\x05 \x03(\t2X\n\tLostNodes\x12K\n\x0b\x44\x65\x63lareLost\x12\x18.branchgraph.v1.LostNode\x1a\x1d.branchgraph.v1.LostNodeReply\"\x03\x90\x02\x02\x42\'\n\x13org.branchgraph.apiB\x0eLostNodesProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1f\x62ranchgraph/v1/lost_nodes.proto\x12\x0e\x62ranchgraph.v1\x1a\x1c\x62ranchgraph/v1/cluster.proto\"(\n\x08LostNode\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\x0e\n\x06others\x18\x02 \x03(\t\"\xa0\x01\n\rLostNodeReply\x12\x10\n\x08released\x18\x01 \x01(\r\x12\x0f\n\x07running\x18\x02 \x01(\x08\x12\x11\n\tunreached\x18\x03 \x03(\t\x12\x13\n\x0bquarantined\x18\x04 \x03(\t\x12\x16\n\x0eothers_running\x18\x05 \x03(\t\x12,\n\x07revived\x18\x06 \x01(\x0b\x32\x1b.branchgraph.v1.RevivalList2X\n\tLostNodes\x12K\n\x0b\x44\x65\x63lareLost\x12\x18.branchgraph.v1.LostNode\x1a\x1d.branchgraph.v1.LostNodeReply\"\x03\x90\x02\x02\x42\'\n\x13org.branchgraph.apiB\x0eLostNodesProtoP\x01\x62\x06proto3')
 
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, globals())
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'branchgraph.v1.lost_nodes_pb2', globals())
@@ -23,10 +24,10 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   DESCRIPTOR._serialized_options = b'\n\023org.branchgraph.apiB\016LostNodesProtoP\001'
   _LOSTNODES.methods_by_name['DeclareLost']._options = None
   _LOSTNODES.methods_by_name['DeclareLost']._serialized_options = b'\220\002\002'
-  _LOSTNODE._serialized_start=51
-  _LOSTNODE._serialized_end=91
-  _LOSTNODEREPLY._serialized_start=93
-  _LOSTNODEREPLY._serialized_end=207
-  _LOSTNODES._serialized_start=209
-  _LOSTNODES._serialized_end=297
+  _LOSTNODE._serialized_start=81
+  _LOSTNODE._serialized_end=121
+  _LOSTNODEREPLY._serialized_start=124
+  _LOSTNODEREPLY._serialized_end=284
+  _LOSTNODES._serialized_start=286
+  _LOSTNODES._serialized_end=374
 # @@protoc_insertion_point(module_scope)

@@ -14,6 +14,7 @@ import org.branchgraph.core.access.Revocations;
 import org.branchgraph.core.access.TokenCopy;
 import org.branchgraph.core.access.Tokens;
 import org.branchgraph.core.api.Api;
+import org.branchgraph.core.branch.ForgottenCopies;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.CatalogTable;
@@ -53,6 +54,7 @@ import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.usage.Tabs;
 import org.branchgraph.core.view.InheritedCache;
 import org.jspecify.annotations.Nullable;
+
 
 /** One node. Make it while its lanes are idle; after that, any thread may call its methods. */
 public final class Node {
@@ -105,6 +107,7 @@ public final class Node {
     cache = new InheritedCache(settings.inheritedBytes());
     images = new Images(cache, settings.holderBytes());
     catalog.watch(List.of(RevivalLog.TABLE), cache::forgetPages);
+    ForgottenCopies.watch(catalog, control);
     Peers peers = new Peers(rpc.self());
     exchange.endpoints().forEach(endpoint -> equip(endpoint, peers));
     Collector.install(laneParts, host.store());

@@ -122,7 +122,8 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
     new GivenUpNodes(gateway.catalog(), gateway.router()).register(duties);
     membership
         .placementController()
-        .afterEachRound(new TornCommits(gateway.catalog(), gateway.router())::startIfDue);
+        .afterEachRound(
+            new TornCommits(gateway.catalog(), gateway.clock(), gateway.router())::startIfDue);
     SyncJanitor.register(gateway.catalog(), gateway.clock(), gateway.router(), duties);
     new LoadDriver(gateway.catalog(), gateway.clock(), gateway.router(), gateway.views())
         .register(duties);

@@ -109,7 +109,7 @@ public final class ClusterApi {
   }
 
   private LostNodeReply declareLost(Caller caller, LostNode request, Deadline deadline) {
-    LostNodeReply reply = membership.declareLost(lane, request, deadline);
+    LostNodeReply reply = membership.declareLost(lane, caller.token(), request, deadline);
     LOG.warn(
         "User '{}' has declared {} lost",
         caller.user(),

@@ -314,6 +314,12 @@ public final class GroupChanges {
     return members;
   }
 
+  /** If so, a voter that the row lacks may have taken the place of one that it has, or had. */
+  public static boolean mayHaveForgottenMove(CatalogView view, Shard row, List<Member> voters) {
+    return !voters.containsAll(row.getMembersList())
+        || row.getMembersCount() < NodeRoster.rules(view).getReplicas();
+  }
+
   /** The nodes of the shard's running members. */
   public static List<String> hosts(CatalogView view, Shard shard) {
     return running(shard, of(view, shard.getId())).stream()

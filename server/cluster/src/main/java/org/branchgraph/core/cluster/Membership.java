@@ -32,6 +32,7 @@ import org.branchgraph.core.cluster.hosting.Site;
 import org.branchgraph.core.cluster.hosting.SiteReports;
 import org.branchgraph.core.cluster.hosting.SlowLeader;
 import org.branchgraph.core.cluster.placement.PlacementController;
+import org.branchgraph.core.cluster.recovery.ForgottenMoves;
 import org.branchgraph.core.cluster.recovery.Inventories;
 import org.branchgraph.core.cluster.recovery.LeaseStops;
 import org.branchgraph.core.cluster.recovery.LostNodes;
@@ -63,6 +64,7 @@ import org.branchgraph.core.store.Room;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
+
 /**
  * A node's life in its cluster: joining, hosting replicas, reporting, and leaving in good order.
  */
@@ -90,7 +92,6 @@ public final class Membership {
   private final Hosting hosting;
   private final NodeSurvey survey;
   private final UnsafeRecovery reviver;
-  private final LostNodes lostNodes;
   private final Rejoining rejoining;
   private final ServingLease servingLease;
   private final CommitLease lease;
@@ -135,14 +136,7 @@ public final class Membership {
 
     servingLease = new ServingLease(parts, admission::isRetired);
     rejoining = new Rejoining(parts, self.getDisk(), servingLease);
-    lostNodes =
-        new LostNodes(
-            rpc,
-            parts.catalog(),
-            survey,
-            inventories,
-            parts.replication(),
-            rejoining.interrupted());
+    LostNodes lostNodes = new LostNodes(rpc, parts.replication(), rejoining.interrupted());
     LeaseStops leaseStops = new LeaseStops(parts);
     reviver = new UnsafeRecovery(parts, inventories, rejoining, lostNodes, leaseStops);
     waits = new Waits(lane, parts.catalog());
@@ -151,6 +145,7 @@ public final class Membership {
         new PlacementController(lane, parts.catalog().on(lane), parts.clock(), survey);
     placementController.register(duties);
     leaseStops.register(duties);
+    new ForgottenMoves(parts, survey, inventories).register(duties);
     RetiredKeys.register(duties, lane, parts.catalog().on(lane));
     new Heartbeat(lane, parts.catalog().on(lane), parts.clock()).register(duties);
     rpc.serve(NodeSurvey.REPORT, (slot, request) -> report(request));
@@ -366,9 +361,9 @@ public final class Membership {
   }
 
   /** For a fiber of any lane. */
-  LostNodeReply declareLost(Lane caller, LostNode request, Deadline deadline) {
+  LostNodeReply declareLost(Lane caller, long token, LostNode request, Deadline deadline) {
     return caller
-        .on(lane, () -> lostNodes.declare(request, new Deadline(lane, deadline.nanos())))
+        .on(lane, () -> reviver.retire(token, request, new Deadline(lane, deadline.nanos())))
         .await();
   }
 

@@ -10,9 +10,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.KeptStamps;
-import org.branchgraph.core.catalog.LostCommits;
-import org.branchgraph.core.catalog.RevivedMirrors;
+import org.branchgraph.core.catalog.Losses;
 import org.branchgraph.core.catalog.SentMarks;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.Timelines;
@@ -96,9 +94,7 @@ public record ShardMarks(Router router, Catalog catalog, Clock clock) {
     behind.stream()
         .filter(each -> marks.expectedOf(each.shard()) == each.expected())
         .forEach(each -> kept.put(each.shard(), each.found()));
-    LostCommits.after(update, kept);
-    RevivedMirrors.mark(update, kept, clock.now());
-    new KeptStamps(update, kept).quarantineAsTheyAre();
+    Losses.recordFound(update, kept, clock.now(), router.lane().random());
   }
 
   private void drawTimeline(Catalog.Update update) {

@@ -26,6 +26,7 @@ import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
 import org.jspecify.annotations.Nullable;
 
+
 /**
  * A node's end of the catalog: its copy, and its member of the group if it has one. It lives on the
  * control lane; other lanes use it through {@link #on}.
@@ -47,6 +48,7 @@ public final class CatalogService {
   private final Successions successions;
   private final Batcher<Done, CatalogAnswer> refreshes;
   private final List<Consumer<Delta>> watchers = new ArrayList<>();
+  private Consumer<CatalogView> onParting = unused -> {};
   private @Nullable CatalogMachine member;
   private Promise<Done> nextLead = new Promise<>();
 
@@ -114,6 +116,11 @@ public final class CatalogService {
 
   private static boolean touches(Delta delta, String path) {
     return delta.getChangesList().stream().anyMatch(change -> change.getPath().startsWith(path));
+  }
+
+  /** The listener gets a copy that the catalog has forgotten, before it goes. It must not wait. */
+  public void onParting(Consumer<CatalogView> listener) {
+    onParting = listener;
   }
 
   public Successions successions() {
@@ -270,8 +277,15 @@ public final class CatalogService {
         rpc.relays().call(node, Exchange.CONTROL_SLOT, method, question.build(), deadline).await();
     adopt(answer.getDelta());
     if (answer.getDelta().getVersion() == view().version()) {
-      parted = answer.getDigest() != copy.digest();
+      notePartedIs(answer.getDigest() != copy.digest());
     }
     return answer;
+  }
+
+  private void notePartedIs(boolean differs) {
+    if (differs && !parted) {
+      onParting.accept(copy.current());
+    }
+    parted = differs;
   }
 }

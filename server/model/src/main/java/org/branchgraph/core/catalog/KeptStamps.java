@@ -1,56 +1,57 @@
 package org.branchgraph.core.catalog;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.branchgraph.core.catalog.Losses.Remnant;
+import org.branchgraph.core.graph.Limits;
 
 /** Works out what a revival has left whole of each branch that users write, and keeps that. */
-public final class KeptStamps {
+final class KeptStamps {
   private static final long NO_LOSS = Long.MAX_VALUE;
+  private static final String TAKEN_BACK = ".taken-back-";
 
   private final Catalog.Update update;
   private final CatalogView catalog;
   private final RevivedMirrors shards;
 
+  /** The stamps above which a rebase's merge is taken for lost. */
+  private final RevivedMirrors cuts;
+
+  private final RevivedMirrors lastCommits;
+  private final Consumer<Branch.Builder> announce;
+
   private final boolean spoolIsHit;
   private final Map<Integer, Long> known = new HashMap<>();
 
-  /**
-   * @param kept the revived shards, each with the stamp up to which it has lost nothing
-   */
-  public KeptStamps(Catalog.Update update, Map<Shard, Long> kept) {
+  KeptStamps(Catalog.Update update, Map<Shard, Remnant> left, Consumer<Branch.Builder> announce) {
     this.update = update;
-
+    this.announce = announce;
     catalog = update.unguarded();
-    shards = new RevivedMirrors(catalog, kept);
+    shards = stamps(left, Remnant::wholeUntil);
+    lastCommits = stamps(left, each -> Math.max(each.wholeUntil(), each.lastCommit()));
+    cuts = stamps(left, each -> Math.max(each.wholeUntil(), each.isCut() ? 0 : each.lastCommit()));
     spoolIsHit =
         update.branches().anyMatch(each -> isSpool(each) && shards.keptOf(each.getId()) != NO_LOSS);
   }
 
-  /**
-   * For shards that end at their stamps, so that later rebases are lost.
-   *
-   * @param announce stores a branch, and has its shards told whether it lives
-   */
-  public void quarantine(Consumer<Branch.Builder> announce) {
-    impose(last -> keep(last, announce));
-  }
-
-  /**
-   * For shards that may have much more. To take a rebase back could hide commits that are there.
-   */
-  public void quarantineAsTheyAre() {
-    impose(last -> keepUpTo(wholeUntil(last), last.toBuilder()));
+  private RevivedMirrors stamps(Map<Shard, Remnant> left, Function<Remnant, Long> stamp) {
+    return new RevivedMirrors(
+        catalog, new LinkedHashMap<>(Maps.transformValues(left, stamp::apply)));
   }
 
   /** Mirrors have other stamps, and are left to {@link RevivedMirrors}. */
-  private void impose(Consumer<Branch> keeper) {
+  void quarantine() {
     List<Branch> hit =
         update
             .branches()
@@ -60,34 +61,68 @@ public final class KeptStamps {
     hit.stream()
         .filter(Rebases.lastOfTheirLines(catalog))
         .filter(each -> BranchStatus.of(each).hasName() && !Rebases.mayBeErased(each, update))
-        .forEach(keeper);
+        .forEach(this::keep);
   }
 
-  private void keep(Branch last, Consumer<Branch.Builder> announce) {
+  /**
+   * A rebase whose merge is lost is taken back. One whose merge only may be lost stays, and the
+   * stamp that is kept lies before it.
+   */
+  private void keep(Branch last) {
     Branch survivor = last;
     long whole = wholeUntil(last);
-    while (Rebases.replacedIfKept(update, survivor) instanceof Branch earlier
-        && mustBeTakenBack(survivor)) {
-      whole = Math.min(wholeUntil(earlier), survivor.getRebasedAt() - 1);
-      announce.accept(
-          survivor.toBuilder()
-              .clearName()
-              .clearReplaces()
-              .clearTagHolders()
-              .setDeletedAt(earlier.getDeletedAt())
-              .setQuarantinedAbove(Quarantine.NO_STAMP));
-      survivor = earlier;
+    List<Branch> takenBack = new ArrayList<>();
+    for (Branch heir = last;
+        Rebases.replacedIfKept(update, heir) instanceof Branch earlier && lacksWork(heir, shards);
+        heir = earlier) {
+      whole = Math.min(wholeUntil(earlier), heir.getRebasedAt() - 1);
+      if (heir.getId() == survivor.getId() && lacksWork(heir, cuts)) {
+        takenBack.add(heir);
+        survivor = earlier;
+      }
     }
     Branch.Builder row = survivor.toBuilder();
-    if (row.getId() != last.getId()) {
+    if (!takenBack.isEmpty()) {
+      setAside(takenBack, survivor);
       Rebases.passName(update, last, row);
       announce.accept(row);
     }
-    keepUpTo(whole, row);
+    update.put(row.setQuarantinedAbove(pinLastUpTo(whole, row)));
   }
 
-  private void keepUpTo(long whole, Branch.Builder row) {
-    update.put(row.setQuarantinedAbove(pinLastUpTo(whole, row)));
+  /**
+   * The newest that may have commits left gets a name of its own, and the tags of the others.
+   *
+   * @param heirs the newest first
+   */
+  private void setAside(List<Branch> heirs, Branch survivor) {
+    Branch last = heirs.getFirst();
+    Branch named =
+        heirs.stream().filter(each -> !lacksMerge(each, lastCommits)).findFirst().orElse(null);
+    for (Branch heir : heirs) {
+      Branch.Builder row = heir.toBuilder().clearReplaces().clearTagHolders();
+      if (heir.equals(named)) {
+        row.setName(spareName(last)).setDeletedAt(last.getDeletedAt()).clearRebasedFrom();
+        heirs.stream()
+            .filter(each -> !Pins.tags(update, each.getId()).isEmpty())
+            .forEach(each -> Rebases.keepHolder(row, each.getId()));
+      } else {
+        row.clearName().setDeletedAt(survivor.getDeletedAt());
+      }
+      announce.accept(row.setQuarantinedAbove(Quarantine.NO_STAMP));
+    }
+  }
+
+  private String spareName(Branch last) {
+    for (long number = 1; ; number++) {
+      String name = last.getName() + TAKEN_BACK + number;
+      if (!Limits.fitsName(name)) {
+        name = last.getId() + TAKEN_BACK + number;
+      }
+      if (update.branchNamed(name) == null) {
+        return name;
+      }
+    }
   }
 
   /** Users are told only of a stamp that is pinned. Past retention, that is a tag or fork point. */
@@ -122,20 +157,20 @@ public final class KeptStamps {
    * A rebase's merge has all of a branch's work, which the forks rebased onto it need too. But a
    * fork that never had that work in another way would only lose its later commits.
    */
-  private boolean mustBeTakenBack(Branch heir) {
+  private boolean lacksWork(Branch heir, RevivedMirrors ends) {
     Branch intact = heir;
-    while (intact != null && restsOnLostMerge(intact)) {
+    while (intact != null && restsOnLostMerge(intact, ends)) {
       intact = Rebases.replacedIfKept(update, intact);
     }
-    return hasLostItsMerge(heir) || (intact != null && intact.getId() != heir.getId());
+    return lacksMerge(heir, ends) || (intact != null && intact.getId() != heir.getId());
   }
 
-  private boolean restsOnLostMerge(Branch branch) {
+  private boolean restsOnLostMerge(Branch branch, RevivedMirrors ends) {
     long seenUntil = Long.MAX_VALUE;
     for (Branch each = branch;
         each != null && !each.getMirror();
         each = catalog.branch(each.getParent())) {
-      if (each.getRebaseMergedAt() <= seenUntil && hasLostItsMerge(each)) {
+      if (each.getRebaseMergedAt() <= seenUntil && lacksMerge(each, ends)) {
         return true;
       }
       seenUntil = Math.min(seenUntil, each.getForkedAt());
@@ -143,8 +178,8 @@ public final class KeptStamps {
     return false;
   }
 
-  private boolean hasLostItsMerge(Branch branch) {
-    return shards.keptOf(branch.getId()) < branch.getRebaseMergedAt();
+  private static boolean lacksMerge(Branch branch, RevivedMirrors ends) {
+    return ends.keptOf(branch.getId()) < branch.getRebaseMergedAt();
   }
 
   private static boolean isSpool(Branch layer) {
@@ -177,7 +212,7 @@ public final class KeptStamps {
       long inherited = known.getOrDefault(each.getParent(), NO_LOSS);
       boolean neverWhole =
           (each.getRestoredAt() != 0 && own < each.getSettledAt())
-              || hasLostItsMerge(each)
+              || lacksMerge(each, shards)
               || Quarantine.isForkOfDamaged(catalog, shards, each);
       long stamp =
           inherited < each.getForkedAt()

@@ -43,7 +43,7 @@ public final class LostCommits {
   }
 
   /** Records that each of the shards may lack what was sent after its stamp. */
-  public static void after(Catalog.Update update, Map<Shard, Long> kept) {
+  static void after(Catalog.Update update, Map<Shard, Long> kept) {
     kept.forEach((shard, stamp) -> after(update, shard, stamp));
     SentMarks.forget(update, kept.keySet());
   }

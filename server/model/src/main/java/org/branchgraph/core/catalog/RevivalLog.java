@@ -3,6 +3,7 @@ package org.branchgraph.core.catalog;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** The revivals of shards or of the catalog that this history of the cluster has come through. */
 public final class RevivalLog {
@@ -24,6 +25,10 @@ public final class RevivalLog {
 
   public static List<Long> ids(CatalogView view) {
     return all(view).stream().map(RevivalRecord::getId).toList();
+  }
+
+  public static RevivalRecord.Builder newRecord(RandomGenerator random) {
+    return RevivalRecord.newBuilder().setId(random.nextLong() | 1);
   }
 
   public static void add(Catalog.Update update, RevivalRecord revival) {

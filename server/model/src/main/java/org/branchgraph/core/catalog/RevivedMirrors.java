@@ -17,7 +17,7 @@ public final class RevivedMirrors {
   }
 
   /** Takes the revived shards, each with the stamp up to which it has lost nothing. */
-  public static void mark(Catalog.Update update, Map<Shard, Long> kept, long now) {
+  static void mark(Catalog.Update update, Map<Shard, Long> kept, long now) {
     RevivedMirrors revived = new RevivedMirrors(update.unguarded(), kept);
     // A spool has no epoch, and notices by itself that a chunk is gone.
     for (Branch seen :

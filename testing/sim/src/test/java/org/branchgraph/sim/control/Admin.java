@@ -10,7 +10,15 @@ import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.SimClient;
 
 /** The admin's commands around a revival, through one of the given nodes. */
-public record Admin(SimClient client) {
+public record Admin(SimClient client, List<Integer> givenUpShards) {
+  public Admin(SimClient client) {
+    this(client, List.of());
+  }
+
+  public Admin givingUp(List<Integer> shards) {
+    return new Admin(client, shards);
+  }
+
   public static Admin at(SimCluster cluster, SimNode... nodes) {
     return new Admin(cluster.client(nodes));
   }
@@ -48,7 +56,7 @@ public record Admin(SimClient client) {
   }
 
   private RevivalList call(List<SimNode> lost, boolean acceptLoss) {
-    ReviveRequest.Builder request = ReviveRequest.newBuilder().setAcceptLoss(acceptLoss);
+    ReviveRequest.Builder request = ReviveRequest.newBuilder().setAcceptLoss(acceptLoss).addAllGivenUp(givenUpShards);
     lost.forEach(node -> request.addLost(node.name()));
     return client.call(ClusterGrpc.getReviveShardsMethod(), request.build());
   }

@@ -10,6 +10,8 @@ import java.util.List;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.CreateTokenRequest;
 import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.LostNode;
+import org.branchgraph.api.LostNodesGrpc;
 import org.branchgraph.api.MoveRequest;
 import org.branchgraph.api.RevokeTokenRequest;
 import org.branchgraph.api.ShardStatus;
@@ -25,6 +27,7 @@ import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
+
 
 /** Boots that meet other changes of the cluster. */
 class BootOverlapTest {
@@ -113,8 +116,9 @@ class BootOverlapTest {
           world.sleep(20_000);
           assertThat(cluster.replication().leaderOf(1)).isNull();
 
-          cluster.declareLost(cluster.node(4));
-          cluster.declareLostAndAccept(cluster.node(3));
+          LostNode both = LostNode.newBuilder().setNode("n3").addOthers("n4").build();
+          cluster.keyHolder(cluster.node(0)).call(LostNodesGrpc.getDeclareLostMethod(), both);
+          cluster.acceptAllBranches();
 
           assertThat(entities(cluster.client().branch("main"))).isEqualTo(ENTITIES + 1);
         });

@@ -7,6 +7,7 @@ import static org.branchgraph.sim.client.ClientError.codeOf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.branchgraph.api.RevivalList;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -15,6 +16,7 @@ import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
+
 
 /** What a revival still loses, brings back or refuses. */
 class LimitsOfRevivalTest {
@@ -71,9 +73,6 @@ class LimitsOfRevivalTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "the catalog is revived with all shards or not at all",
-      failsWith = "the catalog cannot be revived")
   void theCatalogIsRevivedThoughAShardHasNoReplicaLeft() {
     Seeds.run(
         1,
@@ -81,9 +80,25 @@ class LimitsOfRevivalTest {
           SimCluster cluster = Outages.filled(world, 6);
           List<SimNode> lost = new ArrayList<>(cluster.nodes());
           lost.remove(cluster.leaderOf(0));
+          List<Integer> shards = List.copyOf(cluster.replication().groups());
           lost.forEach(SimNode::crash);
           world.sleep(10_000);
-          assertThat(Admin.at(cluster).revive(lost).getRevivals(0).getSurvivor()).isNotEmpty();
+          Admin admin = Admin.at(cluster);
+          assertThatThrownBy(() -> admin.revive(lost)).hasMessageContaining("--give-up-shard");
+
+          RevivalList report = admin.givingUp(shards).revive(lost);
+
+          assertThat(report.getRevivalsList()).allMatch(each -> each.getObstacle().isEmpty());
+          assertThat(report.getQuarantined(0).getKeptStamp()).isZero();
+          lost.forEach(SimNode::wipe);
+          lost.forEach(SimNode::start);
+          cluster.awaitHealthy();
+          admin.accept("main");
+          SimBranch main = cluster.client().branch("main");
+          int left = Checks.entities(main);
+          Checks.create(main, "later", 30);
+          assertThat(left).isBetween(1, 30);
+          assertThat(Checks.entities(main.fork("study"))).isEqualTo(left + 30);
         });
   }
 }

@@ -132,7 +132,10 @@ class UnseenRollbacksTest {
           RevivalList report = new Admin(cluster.keyHolder(hit.get(2))).revive(lost);
 
           assertThat(report.getRevivalsList())
-              .noneMatch(each -> each.getBranchesList().contains(fork));
+              .anyMatch(each -> each.getBranchesList().contains(fork));
+          assertThat(cluster.shardOf(cluster.client().branch(fork), "root").getReplicasList())
+              .as("the replicas, of which none was given up")
+              .contains(spared.get(1).name(), spared.get(2).name());
           assertThat(report.getQuarantinedList()).anyMatch(each -> each.getName().equals(fork));
           world.sleep(5000);
           cluster.acceptAllBranches();

@@ -11,6 +11,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import org.branchgraph.api.BranchName;
+import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.sim.Seeds;
@@ -21,6 +23,7 @@ import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.control.Admin;
 import org.branchgraph.sim.model.Graph;
 import org.junit.jupiter.api.Test;
+
 
 /** The stamp that a revival names for a branch can be read, and the branch has all up to it. */
 class KeptStampTest {
@@ -71,13 +74,25 @@ class KeptStampTest {
           site.branch("wet").fork("study");
           site.populate("study", "weir", 1);
           Graph work = site.graph("study");
-          loseRebaseOfWet(site, () -> names.rebase("study"));
+          loseRebaseOfWet(
+              site,
+              () -> {
+                names.rebase("study");
+                site.populate("study", "result", 1);
+                site.tag("study", "done", 0);
+              });
           site.age();
 
           assertThat(keptStamp(site, "study")).as("the fork's kept stamp").isPositive();
           assertThat(names.graphAt("study", keptStamp(site, "study"))).isEqualTo(work);
           Admin.at(site.cluster).accept("*");
           assertThat(site.graph("study")).isEqualTo(work);
+          assertThat(site.graph("study.taken-back-1").entities()).containsKeys("weir0", "result0");
+          BranchName kept = BranchName.newBuilder().setName("study.taken-back-1").build();
+          assertThat(site.client.call(BranchesGrpc.getListTagsMethod(), kept).getTagsCount())
+              .isOne();
+          assertThat(site.restoredAs("heir").graph(kept.getName()))
+              .isEqualTo(site.graph(kept.getName()));
           names.rebase("wet");
           names.rebase("study");
           assertThat(site.graph("study").entities()).containsKeys("news0", "dam0", "weir0");

@@ -20,6 +20,7 @@ import org.branchgraph.cli.common.ClientCommand;
 import org.branchgraph.cli.common.ClientOptions;
 import org.branchgraph.cli.common.Failure;
 import org.branchgraph.cli.common.NodeKeyOptions;
+import org.branchgraph.cli.print.ProtoJson;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.InvalidArgumentException;
 import org.branchgraph.client.UnavailableException;
@@ -83,6 +84,7 @@ public final class RetireCommand extends ClientCommand {
     LostNodeReply reply = db.call(LostNodesGrpc.getDeclareLostMethod(), request.build());
     output.progress(
         "%s replicas no longer wait for %s.".formatted(reply.getReleased(), list(nodes)));
+    reply.getRevived().getRevivalsList().forEach(each -> output.progress(ReviveCommand.line(each)));
     if (reply.getQuarantinedCount() > 0) {
       output.progress(QUARANTINE.formatted(list(reply.getQuarantinedList())));
     }
@@ -93,6 +95,7 @@ public final class RetireCommand extends ClientCommand {
     }
     result.put("released", reply.getReleased());
     result.put("quarantined", reply.getQuarantinedList());
+    result.put("revived", ProtoJson.of(reply.getRevived()));
     List<String> running = new ArrayList<>(reply.getOthersRunningList());
     if (reply.getRunning()) {
       running.addFirst(nodes.getFirst());

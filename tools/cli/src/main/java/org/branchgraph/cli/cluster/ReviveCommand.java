@@ -71,6 +71,13 @@ public final class ReviveCommand extends ClientCommand {
       description = "Put a quarantined branch back into use as it is. May be repeated.")
   private List<String> accepted = List.of();
 
+  @Option(
+      names = "--give-up-shard",
+      paramLabel = "ID",
+      split = ",",
+      description = "If no replica of this shard is left, start it again without its records.")
+  private List<Integer> givenUp = List.of();
+
   @Mixin private NodeKeyOptions nodeKey;
 
   private boolean done;
@@ -82,7 +89,7 @@ public final class ReviveCommand extends ClientCommand {
 
   @Override
   public void run(Database db) {
-    if (lost.isEmpty() && acceptLoss) {
+    if (lost.isEmpty() && (acceptLoss || !givenUp.isEmpty())) {
       throw new Failure("name the nodes that are lost");
     } else if (!lost.isEmpty() && !accepted.isEmpty()) {
       throw new Failure("revive first, and accept branches in a command of its own");
@@ -125,7 +132,7 @@ public final class ReviveCommand extends ClientCommand {
   }
 
   public void run(Function<ReviveRequest, RevivalList> node) {
-    ReviveRequest.Builder request = ReviveRequest.newBuilder().addAllLost(lost);
+    ReviveRequest.Builder request = ReviveRequest.newBuilder().addAllLost(lost).addAllGivenUp(givenUp);
     RevivalList report = node.apply(request.build());
     if (report.getRevivalsCount() == 0) {
       throw new Failure("no shard has lost its majority with these nodes; see `status`");
@@ -189,7 +196,7 @@ public final class ReviveCommand extends ClientCommand {
     return done ? 0 : 1;
   }
 
-  private static String line(Revival revival) {
+  static String line(Revival revival) {
     String name = revival.getShard() == 0 ? "The catalog" : "Shard " + revival.getShard();
     return revival.getObstacle().isEmpty()
         ? "%s, from %s: %s.".formatted(name, revival.getSurvivor(), loss(revival))
@@ -207,7 +214,7 @@ public final class ReviveCommand extends ClientCommand {
     return "may lose %s on %s%s"
         .formatted(
             revival.getKeptStamp() == 0
-                ? "recent commits"
+                ? "any commit"
                 : "the commits after %s (stamp %s)"
                     .formatted(
                         Instant.ofEpochMilli(revival.getKeptUnixMillis()), revival.getKeptStamp()),

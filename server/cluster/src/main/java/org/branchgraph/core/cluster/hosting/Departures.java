@@ -132,7 +132,10 @@ final class Departures {
   private static boolean isStillInQuorum(
       Member self, ReplicaInventory own, List<ReplicaInventory> others) {
     List<Member> loyal =
-        others.stream().filter(each -> counts(each, self)).map(ReplicaInventory::getMember).toList();
+        others.stream()
+            .filter(each -> counts(each, self))
+            .map(ReplicaInventory::getMember)
+            .toList();
     return !loyal.isEmpty()
         && new Voters(own.getVotersList(), own.getReplacement())
             .isQuorum(voter -> voter.equals(self) || loyal.contains(voter));

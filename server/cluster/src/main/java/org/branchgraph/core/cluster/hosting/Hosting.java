@@ -14,6 +14,7 @@ import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Delta;
 import org.branchgraph.core.catalog.Draft;
 import org.branchgraph.core.catalog.Shard;
@@ -125,18 +126,18 @@ public final class Hosting {
         if (group.getId() == CatalogMachine.GROUP) {
           CatalogMachine.found(store, charter, group);
         } else {
-          StoredShards.found(
-              store,
-              group,
-              Charter.MAIN_ID,
-              Records.header(Keys.ROOT, "Root", List.of()),
-              (int) CatalogScalar.VERSION_LOGGED.in(first));
+          foundShard(group, (int) CatalogScalar.VERSION_LOGGED.in(first));
         }
         rangeOwners.add(group, member);
       }
     }
     catalog.adopt(charter);
     flush(lane, store);
+  }
+
+  private void foundShard(Shard shard, int version) {
+    StoredShards.found(
+        store, shard, Charter.MAIN_ID, Records.header(Keys.ROOT, "Root", List.of()), version);
   }
 
   public void start() {
@@ -240,8 +241,10 @@ public final class Hosting {
     for (Shard group : assignments.candidates(view)) {
       Member wanted = assignments.wanted(view, group);
       if (registered && wanted != null && rangeOwners.of(group.getId()) == null) {
-        if (group.getId() == CatalogMachine.GROUP && assignments.isRevivedHere(group)) {
-          // It starts from this node's copy, and so needs no earlier replica.
+        if ((group.getId() == CatalogMachine.GROUP || group.getStartsEmpty())
+            && assignments.isRevivedHere(group)
+            && rangeOwners.isVacant(group)) {
+          // It starts from this node's copy or from nothing, and so needs no earlier replica.
           rangeOwners.add(group, group.getRevivedFrom());
           behind = true;
         } else if (rangeOwners.isVacant(group)) {
@@ -266,6 +269,9 @@ public final class Hosting {
     open.applyWholeLog(group.getId());
     flush(lane, store);
     open.close(group.getId());
+    if (group.getStartsEmpty()) {
+      foundShard(group, ClusterVersion.of(catalog.view()));
+    }
     sites.apply(group.getId()).refound(group);
     rangeOwners.handTo(tenancy, group);
     open.noteBirth();

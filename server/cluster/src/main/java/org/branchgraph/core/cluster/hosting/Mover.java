@@ -182,10 +182,10 @@ public final class Mover {
       } else if (id != CatalogMachine.GROUP && !hasLeaseAt.test(lane.nanos())) {
         yieldToLeaseHolder(id);
         return;
-      } else if (group.getUnconfirmed()) {
+      } else if (group.getUnconfirmed() || group.getStartsEmpty()) {
         confirm(group);
         return;
-      } else if (stray(id) != null && !mayHaveForgottenMove(group)) {
+      } else if (stray(id) instanceof Member stray && !mustStay(group, stray)) {
         removeStray(id);
       } else if (change != null) {
         carryOut(group, change);
@@ -198,7 +198,7 @@ public final class Mover {
     }
   }
 
-  /** A row that 0.3.2 left in doubt stays as it is, unless it proves right. */
+  /** For a shard that has started empty, or a row that 0.3.2 left in doubt and that proves right. */
   private void confirm(Shard group) {
     ReplicatedLog log = site.log(group.getId());
     log.confirmLead().await();
@@ -207,7 +207,7 @@ public final class Mover {
           lane.deadline(STEP_MILLIS),
           update -> {
             if (Objects.equals(group, update.shard(group.getId()))) {
-              PlacedGroups.put(update, group.toBuilder().clearUnconfirmed());
+              PlacedGroups.put(update, group.toBuilder().clearUnconfirmed().clearStartsEmpty());
             }
           });
     }
@@ -224,10 +224,13 @@ public final class Mover {
         .orElse(null);
   }
 
-  /** A listed member is no voter. Its successor must stay until the catalog is corrected. */
-  private boolean mayHaveForgottenMove(Shard group) {
-    return ClusterVersion.isInForce(ClusterVersion.SINCE_0_5_0, catalog.view())
-        && !site.log(group.getId()).members().containsAll(group.getMembersList());
+  /** It is no stray if the catalog has gone back in time, and is about to be corrected. */
+  private boolean mustStay(Shard group, Member unlisted) {
+    CatalogView view = catalog.view();
+    return ClusterVersion.isInForce(ClusterVersion.SINCE_0_5_0, view)
+        && group.getId() != CatalogMachine.GROUP
+        && view.get(CatalogTable.NODES, unlisted.getNode()) != null
+        && GroupChanges.mayHaveForgottenMove(view, group, site.log(group.getId()).members());
   }
 
   private void removeStray(int id) {

@@ -11,8 +11,8 @@ import org.branchgraph.core.cluster.GroupChanges;
 import org.branchgraph.core.cluster.NodeParts;
 import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.cluster.Tenancy;
-import org.branchgraph.core.cluster.recovery.SetAside.History;
 import org.branchgraph.core.cluster.recovery.SetAside;
+import org.branchgraph.core.cluster.recovery.SetAside.History;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.store.Column;
@@ -22,7 +22,6 @@ import org.branchgraph.core.store.Store;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
 
 /**
  * Erases the replicas that the catalog no longer wants here, but never on its word alone: either

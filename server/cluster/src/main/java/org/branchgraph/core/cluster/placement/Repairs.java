@@ -56,7 +56,8 @@ final class Repairs {
             .orElse(null);
     boolean spare = group.isWhole() || (troubled != null && group.behind().contains(troubled));
     Member erased = members.stream().filter(group::isErased).findFirst().orElse(null);
-    if (erased != null) {
+    // If all are erased, the catalog has forgotten moves, and follows them once it finds a leader.
+    if (erased != null && members.size() > 1) {
       plan.decide(
           group,
           "Taking an erased member off " + PlacedGroups.name(group.id()),

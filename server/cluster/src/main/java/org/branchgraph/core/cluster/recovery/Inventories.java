@@ -1,13 +1,13 @@
 package org.branchgraph.core.cluster.recovery;
 
-import com.google.protobuf.Empty;
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.Delta;
@@ -30,6 +30,7 @@ import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.AdminCommand;
+import org.branchgraph.core.shard.Command;
 import org.branchgraph.core.shard.Entry;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.Replica;
@@ -95,13 +96,20 @@ public final class Inventories {
 
   /** Throws unless all of the nodes answer. */
   List<ReplicaInventory> replicasOn(List<String> nodes, Deadline deadline) {
-    InventoryRequest request = InventoryRequest.getDefaultInstance();
+    return replicasOn(nodes, List.of(), deadline);
+  }
+
+  /** Those of some groups, and perhaps others. */
+  List<ReplicaInventory> replicasOn(
+      Collection<String> nodes, Collection<Integer> groups, Deadline deadline) {
+    InventoryRequest request = InventoryRequest.newBuilder().addAllGroups(groups).build();
 
     return Parallel.map(
             lane,
-            nodes,
+            List.copyOf(nodes),
             NODES_AT_ONCE,
-            node -> rpc.call(node, Exchange.CONTROL_SLOT, Hosting.INVENTORY, request, deadline).await())
+            node ->
+                rpc.call(node, Exchange.CONTROL_SLOT, Hosting.INVENTORY, request, deadline).await())
         .stream()
         .flatMap(node -> node.getReplicasList().stream())
         .toList();
@@ -168,6 +176,8 @@ public final class Inventories {
           .setClosed(closed)
           .putAllHeldAt(held)
           .setSafe(held.values().stream().reduce(closed, Math::min));
+      found.setLastCommit(
+          replica.state().progress().hasLastCommit() ? replica.lastCommit() : Long.MAX_VALUE);
       noteCatalog(found, replica.horizon().getCatalogVersion());
       noteCatalog(found, replica.state().progress().getForgottenIn());
       replica.state().layers().forEach(layer -> noteLayer(found, layer));
@@ -181,7 +191,7 @@ public final class Inventories {
           if (machine instanceof Replica) {
             Protos.parse(Entry.parser(), entry)
                 .getCommandsList()
-                .forEach(command -> foresee(found, command.getAdminCommand()));
+                .forEach(command -> foresee(found, command));
           }
         });
     return found.build();
@@ -198,7 +208,14 @@ public final class Inventories {
     }
   }
 
-  private static void foresee(ReplicaInventory.Builder replica, AdminCommand adminCommand) {
+  private static void foresee(ReplicaInventory.Builder replica, Command command) {
+    replica.setLastCommit(
+        Longs.max(
+            replica.getLastCommit(),
+            command.getCommit().getStamp(),
+            command.getPrepare().getStamp(),
+            command.getDecision().getStamp()));
+    AdminCommand adminCommand = command.getAdminCommand();
     if (adminCommand.hasSplit()) {
       replica.addUnborn(adminCommand.getSplit().getChild());
       replica.setTo(adminCommand.getSplit().getChild().getFrom());
@@ -221,12 +238,5 @@ public final class Inventories {
 
   private static void noteCatalog(ReplicaInventory.Builder replica, long version) {
     replica.setCatalogVersion(Math.max(replica.getCatalogVersion(), version));
-  }
-
-  /** By shard, the stamp up to which the best replica on those nodes has every commit. */
-  public Map<Integer, Long> safeStamps(List<String> nodes, Deadline deadline) {
-    return replicasOn(nodes, deadline).stream()
-        .collect(
-            Collectors.toMap(ReplicaInventory::getGroup, ReplicaInventory::getSafe, Math::max));
   }
 }

@@ -18,15 +18,16 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogScalar;
-import org.branchgraph.core.catalog.KeptStamps;
-import org.branchgraph.core.catalog.LostCommits;
-import org.branchgraph.core.catalog.RevivedMirrors;
+import org.branchgraph.core.catalog.CatalogTable;
+import org.branchgraph.core.catalog.Losses;
+import org.branchgraph.core.catalog.Losses.Remnant;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.StrayHolds;
 import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.cluster.Change;
 import org.branchgraph.core.cluster.GroupChanges;
 import org.branchgraph.core.cluster.PlacedGroups;
+import org.branchgraph.core.cluster.recovery.ShardPlanner.Fate;
 import org.branchgraph.core.cluster.recovery.ShardPlanner.Part;
 import org.branchgraph.core.cluster.recovery.ShardPlanner.Plan;
 import org.branchgraph.core.graph.Keys;
@@ -43,17 +44,15 @@ record ShardRevivals(Casualties casualties, List<Plan> plans) {
       if (!plan.obstacle().isEmpty()) {
         report.add(describe(plan.row()).setObstacle(plan.obstacle()).build());
       }
-      for (Part part : plan.parts()) {
-        if (part.survivor() instanceof ReplicaInventory survivor) {
-          long kept = survivor.getSafe();
-          report.add(
-              describe(part.row())
-                  .setSurvivor(casualties.name(survivor.getMember().getNode()))
-                  .setKeptStamp(kept)
-                  .setKeptUnixMillis(
-                      kept == 0 ? 0 : new WallTimes(casualties.view()).toUnixMillis(kept))
-                  .build());
-        }
+      for (Part part : plan.obstacle().isEmpty() ? plan.hit().toList() : List.<Part>of()) {
+        long kept = part.best().getSafe();
+        report.add(
+            describe(part.row())
+                .setSurvivor(casualties.name(part.best().getMember().getNode()))
+                .setKeptStamp(kept)
+                .setKeptUnixMillis(
+                    kept == 0 ? 0 : new WallTimes(casualties.view()).toUnixMillis(kept))
+                .build());
       }
     }
     return report;
@@ -71,17 +70,21 @@ record ShardRevivals(Casualties casualties, List<Plan> plans) {
     return Revival.newBuilder().setShard(shard.getId()).addAllBranches(branches);
   }
 
-  /** The shards that are revived, each with the stamp up to which it has lost nothing. */
-  Map<Shard, Long> kept() {
-    Map<Shard, Long> kept = new LinkedHashMap<>();
-    for (Plan plan : plans) {
-      for (Part part : plan.parts()) {
-        if (part.survivor() instanceof ReplicaInventory survivor) {
-          kept.putAll(WholeRanges.of(part.row(), survivor));
-        }
-      }
+  /** Whether any shard goes on by these plans, and may have lost commits. */
+  boolean reviveAny() {
+    return plans.stream().anyMatch(plan -> plan.obstacle().isEmpty() && plan.hit().count() > 0);
+  }
+
+  private Map<Shard, Remnant> remnants() {
+    Map<Shard, Remnant> left = new LinkedHashMap<>();
+    for (Part part : plans.stream().flatMap(Plan::hit).toList()) {
+      ReplicaInventory best = part.best();
+      long lastCommit = best.hasLastCommit() ? best.getLastCommit() : Long.MAX_VALUE;
+      boolean isCut = part.fate() == Fate.REFOUNDED;
+      WholeRanges.of(part.row(), best)
+          .forEach((range, stamp) -> left.put(range, new Remnant(stamp, lastCommit, isCut)));
     }
-    return kept;
+    return left;
   }
 
   /** The lost nodes on which a shard that is revived may be running on. */
@@ -95,7 +98,8 @@ record ShardRevivals(Casualties casualties, List<Plan> plans) {
 
   private Stream<String> hosts(Plan plan) {
     return Stream.concat(
-        GroupChanges.hosts(casualties.view(), plan.row()).stream(),
+        Stream.concat(Stream.of(plan.row()), plan.undone().stream())
+            .flatMap(row -> GroupChanges.hosts(casualties.view(), row).stream()),
         plan.parts().stream()
             .flatMap(part -> Stream.ofNullable(part.survivor()))
             .flatMap(survivor -> survivor.getVotersList().stream())
@@ -105,12 +109,8 @@ record ShardRevivals(Casualties casualties, List<Plan> plans) {
   /** By layer, the last epoch that any survivor has in that map. */
   private Map<Integer, Long> lastEpochs(Function<ReplicaInventory, Map<Integer, Long>> map) {
     Map<Integer, Long> last = new TreeMap<>();
-    for (Plan plan : plans) {
-      for (Part part : plan.parts()) {
-        if (part.survivor() instanceof ReplicaInventory survivor) {
-          map.apply(survivor).forEach((layer, epoch) -> last.merge(layer, epoch, Math::max));
-        }
-      }
+    for (Part part : plans.stream().flatMap(Plan::hit).toList()) {
+      map.apply(part.best()).forEach((layer, epoch) -> last.merge(layer, epoch, Math::max));
     }
     return last;
   }
@@ -145,11 +145,11 @@ record ShardRevivals(Casualties casualties, List<Plan> plans) {
         write(update, plan, revival, now);
       }
     }
-    Map<Shard, Long> kept = kept();
-    LostCommits.after(update, kept);
-    RevivedMirrors.mark(update, kept, now);
-    new KeptStamps(update, kept)
-        .quarantine(branch -> LayerStates.setLife(update, branch, lifeOf(branch), now));
+    Losses.record(
+        update,
+        remnants(),
+        now,
+        branch -> LayerStates.setLife(update, branch, lifeOf(branch), now));
     lastEpochs(ReplicaInventory::getHoldsMap)
         .forEach((layer, epoch) -> StrayHolds.note(update, layer, epoch));
     lastEpochs(ReplicaInventory::getRetiredMap)
@@ -164,19 +164,29 @@ record ShardRevivals(Casualties casualties, List<Plan> plans) {
     if (!Objects.equals(plan.row(), update.shard(id))) {
       throw UNAVAILABLE.because(PlacedGroups.name(id) + " has changed meanwhile; try again");
     }
+    Part first = plan.parts().getFirst();
+    if (first.survivor() == null && first.row().equals(plan.row())) {
+      return;
+    }
+    for (Shard child : plan.undone()) {
+      if (!Objects.equals(child, update.shard(child.getId()))) {
+        throw UNAVAILABLE.because(
+            PlacedGroups.name(child.getId()) + " has changed meanwhile; try again");
+      }
+      update.remove(CatalogTable.SHARDS, Integer.toString(child.getId()));
+      GroupChanges.drop(update, child.getId());
+    }
     // A split has either happened, and its child is among the parts, or is called off.
     if (GroupChanges.of(update, id) instanceof Change change
         && (change.getChild() != 0
-            || !plan.parts()
-                .getFirst()
-                .row()
-                .getMembersList()
-                .equals(plan.row().getMembersList()))) {
+            || !first.row().getMembersList().equals(plan.row().getMembersList()))) {
       GroupChanges.drop(update, id);
     }
     for (Part part : plan.parts()) {
       Shard row =
-          part.row().getId() == id ? part.row() : part.row().toBuilder().setBornAt(now).build();
+          part.row().getId() == id && !part.row().getStartsEmpty()
+              ? part.row()
+              : part.row().toBuilder().setBornAt(now).build();
       if (part.survivor() instanceof ReplicaInventory survivor) {
         GroupChanges.revive(update, row, survivor.getMember(), revival);
       } else {

@@ -18,11 +18,12 @@ import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Comparison;
-import org.branchgraph.core.catalog.KeptStamps;
+import org.branchgraph.core.catalog.Losses;
 import org.branchgraph.core.catalog.Resumption;
 import org.branchgraph.core.catalog.Resumptions;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.net.Method;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
@@ -48,11 +49,13 @@ public final class TornCommits {
   private static final int SHARDS_AT_ONCE = 128;
 
   private final Catalog catalog;
+  private final Clock clock;
   private final Router router;
   private Promise<Done> checking = Promise.of(Done.DONE);
   private Deadline nextPartial;
 
-  public TornCommits(Catalog catalog, Router router) {
+  public TornCommits(Catalog catalog, Clock clock, Router router) {
+    this.clock = clock;
     this.catalog = catalog;
     this.router = router;
     nextPartial = router.lane().deadline(PARTIAL_PAUSE_MILLIS);
@@ -116,16 +119,14 @@ public final class TornCommits {
     }
   }
 
-  private static void record(
+  private void record(
       Catalog.Update update, Comparison comparison, boolean whole, Map<Shard, Long> kept) {
     if (whole) {
       CatalogScalar.ERA_CHECKED.set(update, comparison.getEra());
     } else {
       Resumptions.record(update, comparison);
     }
-    if (!kept.isEmpty()) {
-      new KeptStamps(update, kept).quarantineAsTheyAre();
-    }
+    Losses.recordFound(update, kept, clock.now(), router.lane().random());
   }
 
   private static boolean hasShardAmong(Set<Integer> shards, CatalogView view, int layer) {

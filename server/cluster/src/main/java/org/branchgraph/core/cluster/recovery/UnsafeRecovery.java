@@ -3,20 +3,19 @@ package org.branchgraph.core.cluster.recovery;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.branchgraph.api.LostNode;
+import org.branchgraph.api.LostNodeReply;
 import org.branchgraph.api.Revival;
 import org.branchgraph.api.RevivalList;
 import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogMachine;
-import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Delta;
@@ -33,8 +32,6 @@ import org.branchgraph.core.cluster.NodeParts;
 import org.branchgraph.core.cluster.NodeReport;
 import org.branchgraph.core.cluster.NodeRoster;
 import org.branchgraph.core.cluster.PlacedGroups;
-import org.branchgraph.core.cluster.ShardIds;
-import org.branchgraph.core.cluster.placement.RangePlanner;
 import org.branchgraph.core.cluster.recovery.ShardPlanner.Plan;
 import org.branchgraph.core.cluster.status.Census;
 import org.branchgraph.core.cluster.time.ClusterClock;
@@ -44,15 +41,18 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
 import org.jspecify.annotations.Nullable;
 
-/** On an operator's word, starts the groups that have lost their majority again. */
+/**
+ * On an operator's word, has the groups go on that may have lost entries with some nodes. Both
+ * {@code revive} and {@code retire --lost} come through here, and differ only in whether a group
+ * that has lost its majority is started again.
+ */
 public final class UnsafeRecovery {
   /**
-   * The number of the catalog's revival leaps past those that the lost members may have given out.
-   * Clients keep it with what they cache, so it leaps at random, away from a rival's.
+   * What the operator has asked for.
+   *
+   * @param revivesMajorities false for {@code retire --lost}
    */
-  private static final int LEAP_MIN = 1 << 12;
-
-  private static final int LEAP_MAX = 1 << 20;
+  private record Order(long token, ReviveRequest request, boolean revivesMajorities) {}
 
   private final String self;
   private final Lane lane;
@@ -82,12 +82,43 @@ public final class UnsafeRecovery {
   public RevivalList revive(long token, ReviveRequest request, Deadline deadline) {
     RevivalList.Builder reply = RevivalList.newBuilder();
     if (request.getLostCount() > 0) {
-      Census census = inventories.census();
-      reply.mergeFrom(
-          Inventories.catalogHasLeader(census)
-              ? reviveShards(token, census, request, deadline)
-              : reviveCatalog(token, census, request, deadline));
+      reply.mergeFrom(carryOut(new Order(token, request, true), inventories.census(), deadline));
     }
+    return withQuarantine(reply);
+  }
+
+  /** Ends the wait for the nodes, once all that may be lost with them is on record. */
+  public LostNodeReply retire(long token, LostNode request, Deadline deadline) {
+    Census census = inventories.census();
+    List<String> answering = census.answers().stream().map(NodeReport::getAddress).toList();
+    String first = LostNodes.addressOfLost(request.getNode(), census);
+    Set<String> lost = new TreeSet<>(List.of(first));
+    LostNodeReply.Builder reply = LostNodeReply.newBuilder().setRunning(answering.contains(first));
+    for (String name : request.getOthersList()) {
+      String address = LostNodes.addressOfLost(name, census);
+      lost.add(address);
+      if (answering.contains(address)) {
+        reply.addOthersRunning(name);
+      }
+    }
+    if (!LostNodes.groupsAtRisk(census.view, census.answers(), lost).isEmpty()) {
+      ReviveRequest all = ReviveRequest.newBuilder().addAllLost(lost).setAcceptLoss(true).build();
+      reply.setRevived(
+          withQuarantine(carryOut(new Order(token, all, false), census, deadline).toBuilder()));
+      reply.getRevived().getQuarantinedList().forEach(each -> reply.addQuarantined(each.getName()));
+    }
+    Set<String> told = lostNodes.release(lost, census.answers());
+    NodeRoster.all(catalog.view()).stream()
+        .filter(node -> !told.contains(node.getAddress()) && !lost.contains(node.getAddress()))
+        .filter(node -> !node.getAbsent())
+        .forEach(node -> reply.addUnreached(node.getName()));
+    return reply
+        .setReleased(
+            lost.stream().mapToInt(node -> LostNodes.waitsFor(node, census.answers()).size()).sum())
+        .build();
+  }
+
+  private RevivalList withQuarantine(RevivalList.Builder reply) {
     for (Branch branch : Quarantine.branches(catalog.view())) {
       reply
           .addQuarantinedBuilder()
@@ -97,28 +128,51 @@ public final class UnsafeRecovery {
     return reply.build();
   }
 
+  private RevivalList carryOut(Order order, Census census, Deadline deadline) {
+    List<ReplicaInventory> replicas =
+        inventories.replicasOn(
+            Inventories.reports(census).stream().map(NodeReport::getAddress).toList(), deadline);
+    return Inventories.catalogHasLeader(census)
+        ? reviveShards(order, census, replicas, deadline)
+        : reviveCatalog(order, census, replicas, deadline);
+  }
+
+  /** A node that answers without its replicas can be retired as lost, but is no loss to revive. */
+  private static Set<String> givenUp(Order order, Casualties casualties) {
+    return order.revivesMajorities()
+        ? casualties.lost()
+        : new TreeSet<>(order.request().getLostList());
+  }
+
   /** The catalog's rows are right, so each shard is judged by itself. */
   private RevivalList reviveShards(
-      long token, Census census, ReviveRequest request, Deadline deadline) {
-    Casualties casualties = Casualties.of(census.view, census, request.getLostList(), Set.of());
-    List<Shard> stopped =
+      Order order, Census census, List<ReplicaInventory> replicas, Deadline deadline) {
+    long token = order.token();
+    ReviveRequest request = order.request();
+    Casualties casualties =
+        Casualties.of(census.view, census, request.getLostList(), unlisted(census.view, replicas));
+    Set<String> givenUp = givenUp(order, casualties);
+    Set<Integer> atRisk = LostNodes.groupsAtRisk(census.view, census.answers(), givenUp);
+    List<Shard> leaderless =
         census.groups().stream()
-            .filter(group -> group.leader() == null)
+            .filter(group -> group.leader() == null || atRisk.contains(group.id()))
+            .filter(group -> group.id() != CatalogMachine.GROUP)
             .map(group -> group.row)
-            .filter(casualties::mayHaveStopped)
             .toList();
-    List<String> nodes =
-        stopped.stream()
-            .flatMap(row -> GroupChanges.hosts(census.view, row).stream())
-            .distinct()
-            .filter(casualties.answering()::contains)
-            .toList();
-    ShardPlanner planner = new ShardPlanner(casualties, inventories.replicasOn(nodes, deadline));
-    ShardRevivals shards =
-        new ShardRevivals(
-            casualties, stopped.stream().map(row -> plan(planner, row, request)).toList());
-    Set<String> lostHosts = shards.lostHosts();
-    boolean acts = request.getAcceptLoss() && !shards.kept().isEmpty();
+    List<Plan> plans =
+        new ShardPlanner(casualties, replicas, atRisk, order.revivesMajorities())
+            .plan(leaderless, request).stream()
+                .filter(
+                    plan ->
+                        plan.hit().count() > 0
+                            || (!plan.obstacle().isEmpty()
+                                && (casualties.mayHaveStopped(plan.row())
+                                    || atRisk.contains(plan.row().getId()))))
+                .toList();
+    ShardRevivals shards = new ShardRevivals(casualties, plans);
+    requireNoneUnrecorded(order, plans, atRisk);
+    Set<String> lostHosts = leaseHolders(order, shards);
+    boolean acts = request.getAcceptLoss() && (shards.reviveAny() || !order.revivesMajorities());
     if (acts) {
       Revoked.guardAgainst(catalog.view(), token);
       leases.stop(lostHosts, deadline);
@@ -126,17 +180,7 @@ public final class UnsafeRecovery {
     CatalogView stops = catalog.view();
     long waitMillis = leases.millisLeft(stops, lostHosts);
     if (acts && waitMillis == 0) {
-      Map<Integer, Long> atRisk = othersAtRisk(census, shards, deadline);
-      if (!atRisk.isEmpty()) {
-        catalog.change(
-            deadline,
-            update -> {
-              Revoked.guardAgainst(update, token);
-              LostNodes.quarantine(update, atRisk);
-            });
-      }
-      lostNodes.release(casualties.lost(), census.answers());
-      RevivalRecord record = newRecord().build();
+      RevivalRecord record = RevivalLog.newRecord(lane.random()).build();
       catalog.change(
           deadline,
           update -> {
@@ -145,6 +189,7 @@ public final class UnsafeRecovery {
             RevivalLog.add(update, record);
             shards.write(update, clock.now());
           });
+      lostNodes.release(givenUp, census.answers());
     }
     return reply(shards.report(), request, waitMillis);
   }
@@ -163,32 +208,25 @@ public final class UnsafeRecovery {
     return reply.build();
   }
 
-  private RevivalRecord.Builder newRecord() {
-    return RevivalRecord.newBuilder().setId(lane.random().nextLong() | 1);
+  /** The lost nodes can go on by themselves only where they are a majority. */
+  private static Set<String> leaseHolders(Order order, ShardRevivals shards) {
+    return order.revivesMajorities() ? shards.lostHosts() : Set.of();
   }
 
-  /** After a boot, the shards that have kept their majority wait for the lost voters too. */
-  private Map<Integer, Long> othersAtRisk(Census census, ShardRevivals shards, Deadline deadline) {
-    Casualties casualties = shards.casualties();
-    Set<Integer> revived =
-        shards.kept().keySet().stream().map(Shard::getId).collect(Collectors.toSet());
-    return lostNodes.shardsAtRisk(
-        casualties.view(), census.answers(), casualties.lost(), revived, deadline);
-  }
-
-  private static Plan plan(ShardPlanner planner, Shard row, ReviveRequest request) {
-    Plan plan = planner.plan(row);
-    return plan.obstacle().isEmpty() && request.getSparedList().contains(row.getId())
-        ? Plan.refusing(row, "its replica answered too late; run the command again")
-        : plan;
+  /** The wait ends for all groups at once, so each that is at risk needs a plan that says so. */
+  private static void requireNoneUnrecorded(Order order, List<Plan> plans, Set<Integer> atRisk) {
+    for (Plan plan : plans) {
+      int id = plan.row().getId();
+      if (order.request().getAcceptLoss() && atRisk.contains(id) && plan.parts().isEmpty()) {
+        throw INVALID_ARGUMENT.because(PlacedGroups.name(id) + " cannot go on: " + plan.obstacle());
+      }
+    }
   }
 
   /** Any row may be wrong, so this revives the catalog with all shards, or nothing. */
   private RevivalList reviveCatalog(
-      long token, Census census, ReviveRequest request, Deadline deadline) {
-    List<NodeReport> reports = Inventories.reports(census);
-    List<ReplicaInventory> replicas =
-        inventories.replicasOn(reports.stream().map(NodeReport::getAddress).toList(), deadline);
+      Order order, Census census, List<ReplicaInventory> replicas, Deadline deadline) {
+    ReviveRequest request = order.request();
     List<ReplicaInventory> members =
         replicas.stream()
             .filter(each -> each.getGroup() == CatalogMachine.GROUP)
@@ -196,38 +234,52 @@ public final class UnsafeRecovery {
             .toList();
     Delta newest = inventories.newestCatalog(members, deadline);
     CatalogView view = Draft.viewOf(newest);
-    Revoked.guardAgainst(view, token);
-    Set<String> unlisted = unlistedVoters(view, replicas);
+    Revoked.guardAgainst(view, order.token());
+    Set<String> unlisted = unlisted(view, replicas);
     Casualties casualties = Casualties.of(view, census, request.getLostList(), unlisted);
-    ShardPlanner planner = new ShardPlanner(casualties, replicas);
-    if (!hasLostMajority(casualties, planner)) {
-      return RevivalList.getDefaultInstance();
+    Set<String> givenUp = givenUp(order, casualties);
+    Set<Integer> atRisk = LostNodes.groupsAtRisk(view, census.answers(), givenUp);
+    ShardPlanner planner =
+        new ShardPlanner(casualties, replicas, atRisk, order.revivesMajorities());
+    boolean lostMajority = hasLostMajority(casualties, planner);
+    if (!order.revivesMajorities()) {
+      LostNodes.requireCatalogAwaitsOnly(givenUp, census, casualties);
+    }
+    if (lostMajority && !order.revivesMajorities()) {
+      throw INVALID_ARGUMENT.because(
+          "the catalog has lost its majority with these nodes; run `branchgraph revive`");
+    } else if (!lostMajority && !atRisk.contains(CatalogMachine.GROUP)) {
+      // It is electing a leader, or waits for a node that may return.
+      return order.revivesMajorities()
+          ? RevivalList.getDefaultInstance()
+          : reviveShards(order, census, replicas, deadline);
     }
     Revival.Builder own = Revival.newBuilder().setShard(CatalogMachine.GROUP);
     String obstacle = casualties.silenceAmong(Stream.concat(inService(view), unlisted.stream()));
     List<Plan> plans =
+        obstacle != null ? List.of() : planner.plan(view.shards(), request);
+    obstacle =
         obstacle != null
-            ? List.of()
-            : view.shards().stream().map(row -> plan(planner, row, request)).toList();
-    obstacle = obstacle != null ? obstacle : obstacleIn(casualties, plans, replicas, request);
+            ? obstacle
+            : obstacleIn(casualties, lostMajority ? plans : List.of(), replicas, request);
     if (obstacle != null && request.getAcceptLoss()) {
       throw INVALID_ARGUMENT.because("the catalog cannot be revived: " + obstacle);
     } else if (obstacle != null) {
       return reply(List.of(own.setObstacle(obstacle).build()), request, 0);
     }
-
+    requireNoneUnrecorded(order, plans, atRisk);
     Member founder = founder(casualties, members);
     ShardRevivals shards = new ShardRevivals(casualties, plans);
     List<String> catalogHosts =
         GroupChanges.hosts(view, PlacedGroups.require(view, CatalogMachine.GROUP));
     long waitMillis =
         leases.millisLeftWithoutCatalog(
-            shards.lostHosts(),
+            leaseHolders(order, shards),
             catalogHosts.stream().filter(casualties.lost()::contains).toList(),
             catalogHosts.size());
     if (request.getAcceptLoss() && waitMillis == 0) {
-      apply(newest, founder, shards, othersAtRisk(census, shards, deadline), replicas, deadline);
-      lostNodes.release(casualties.lost(), census.answers());
+      apply(newest, founder, shards, lostMajority, replicas, deadline);
+      lostNodes.release(givenUp, census.answers());
       catalog.refresh(deadline);
     }
     own.setSurvivor(casualties.name(founder.getNode()));
@@ -238,7 +290,7 @@ public final class UnsafeRecovery {
   }
 
   /** The nodes that joined in versions of the catalog which are lost. */
-  private static Set<String> unlistedVoters(CatalogView view, List<ReplicaInventory> replicas) {
+  private static Set<String> unlisted(CatalogView view, List<ReplicaInventory> replicas) {
     return replicas.stream()
         .flatMap(each -> each.getVotersList().stream())
         .map(Member::getNode)
@@ -298,25 +350,30 @@ public final class UnsafeRecovery {
                     .build());
   }
 
+  /**
+   * @param lostMajority if so, the lost nodes may have a history of their own, and must not return
+   */
   private void apply(
       Delta newest,
       Member founder,
       ShardRevivals shards,
-      Map<Integer, Long> othersAtRisk,
+      boolean lostMajority,
       List<ReplicaInventory> replicas,
       Deadline deadline) {
     CatalogView view = shards.casualties().view();
     List<String> nodes = shards.casualties().answering();
-    RevivalRecord.Builder record = newRecord();
-    nodes.forEach(node -> record.addDisks(NodeRoster.row(view, node).getDisk()));
-    long number = CatalogScalar.REVIVALS.in(view) + lane.random().nextInt(LEAP_MIN, LEAP_MAX);
+    RevivalRecord.Builder record = RevivalLog.newRecord(lane.random());
+    if (lostMajority) {
+      nodes.forEach(node -> record.addDisks(NodeRoster.row(view, node).getDisk()));
+    }
+    long number = LostIds.leapFrom(view, lane.random());
     long now = clock.now();
     // An update does not see its own writes, so each step is one of its own.
     List<Consumer<Catalog.Update>> steps =
         List.of(
             update -> {
               RevivalLog.add(update, record.build());
-              noteIncarnations(update, replicas);
+              LostIds.noteIncarnations(update, replicas);
               // The lost members may have recorded syncs and backups that no other node heard of.
               LostCommits.noteSent(update, now);
             },
@@ -324,8 +381,7 @@ public final class UnsafeRecovery {
                 GroupChanges.revive(
                     update, PlacedGroups.require(update, CatalogMachine.GROUP), founder, number),
             update -> shards.write(update, now),
-            update -> LostNodes.quarantine(update, othersAtRisk),
-            update -> skipLostIds(update, number));
+            update -> LostIds.skip(update, number, lane.random()));
     long version = Epochs.firstVersionAfter(newest.getVersion(), lane.random());
     Delta revived = newest;
     for (Consumer<Catalog.Update> step : steps) {
@@ -339,31 +395,5 @@ public final class UnsafeRecovery {
             .addAllLost(shards.casualties().lost())
             .build();
     rejoining.begin(revived, claim, nodes, deadline);
-  }
-
-  /** So that a node which comes back empty is known to have lost these members. */
-  private static void noteIncarnations(Catalog.Update update, List<ReplicaInventory> replicas) {
-    Map<String, Integer> highest = new TreeMap<>();
-    replicas.stream()
-        .flatMap(each -> each.getVotersList().stream())
-        .forEach(voter -> highest.merge(voter.getNode(), voter.getIncarnation(), Math::max));
-    highest.forEach(
-        (node, last) -> {
-          if (update.get(CatalogTable.NODES, node) instanceof NodeRow row
-              && row.getLastIncarnation() < last) {
-            NodeRoster.put(update, row.toBuilder().setLastIncarnation(last));
-          }
-        });
-  }
-
-  /** The lost catalog may have dealt out the next ids of shards and of branches. */
-  private void skipLostIds(Catalog.Update update, long number) {
-    ShardIds.skipLost(update, lane.random());
-    for (Shard shard : update.shards()) {
-      if (shard.getIdsFrom() != 0) {
-        PlacedGroups.put(
-            update, shard.toBuilder().setIdsFrom(RangePlanner.pastLostIds(shard, number)));
-      }
-    }
   }
 }

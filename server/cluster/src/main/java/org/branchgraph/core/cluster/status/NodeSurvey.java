@@ -21,6 +21,8 @@ import org.branchgraph.core.runtime.Batcher;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
+import org.jspecify.annotations.Nullable;
+
 
 /**
  * Asks every node for its report, through relays in a large cluster. It lives on the control lane.
@@ -43,6 +45,7 @@ public final class NodeSurvey {
   private final CatalogService catalog;
   private final Batcher<Boolean, Census> rounds;
   private Set<String> answered = Set.of();
+  private @Nullable Census latest;
   private ClusterLoad pace = ClusterLoad.PACE_UNKNOWN;
   private Deadline paceKnownUntil;
 
@@ -61,6 +64,11 @@ public final class NodeSurvey {
   /** The state of the cluster, from reports made after this call, but for overloaded lanes'. */
   public Census census() {
     return rounds.submit(false).await();
+  }
+
+  /** The last that was taken here, however long ago. */
+  public @Nullable Census latest() {
+    return latest;
   }
 
   /** As {@link #census}, with the requests' latencies. */
@@ -87,6 +95,7 @@ public final class NodeSurvey {
     }
     answered = reports.stream().map(NodeReport::getAddress).collect(Collectors.toSet());
     Census census = new Census(view, reports);
+    latest = census;
     pace = census.isBusy() ? ClusterLoad.BUSY : ClusterLoad.QUIET;
     paceKnownUntil = lane.deadline(PACE_KNOWN_MILLIS);
     return census;

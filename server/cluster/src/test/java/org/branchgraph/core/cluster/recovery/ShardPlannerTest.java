@@ -73,7 +73,7 @@ class ShardPlannerTest {
               update.put(Branch.newBuilder().setId(branch).setName("study"));
             });
     Casualties casualties = new Casualties(Draft.viewOf(catalog), List.of("a"), Set.of("b", "c"));
-    return new ShardPlanner(casualties, List.of(replica)).plan(ROW);
+    return new ShardPlanner(casualties, List.of(replica), Set.of(), true).plan(ROW);
   }
 
   private static Shard shard(int id, int fromLayer, int toLayer) {

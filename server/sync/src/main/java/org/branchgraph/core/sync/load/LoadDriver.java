@@ -19,7 +19,7 @@ import org.branchgraph.api.LoadState.Phase;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.Catalog;
-import org.branchgraph.core.catalog.KeptStamps;
+import org.branchgraph.core.catalog.Losses;
 import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.Duties;
@@ -186,10 +186,10 @@ public final class LoadDriver {
   }
 
   /** A shard shows nothing of an erased branch either, which says nothing about its other ones. */
-  private static void quarantine(Catalog.Update update, LoadJob job, Map<Shard, Long> lacking) {
+  private void quarantine(Catalog.Update update, LoadJob job, Map<Shard, Long> lacking) {
     Branch branch = LoadJobs.branchOf(update, job);
     if (branch != null && BranchStatus.of(branch).isLive()) {
-      new KeptStamps(update, lacking).quarantineAsTheyAre();
+      Losses.recordFound(update, lacking, clock.now(), router.lane().random());
     } else if (branch != null && !Quarantine.covers(branch)) {
       update.put(branch.toBuilder().setQuarantinedAbove(Collections.min(lacking.values())));
     }
