@@ -55,7 +55,6 @@ import org.branchgraph.core.usage.Tabs;
 import org.branchgraph.core.view.InheritedCache;
 import org.jspecify.annotations.Nullable;
 
-
 /** One node. Make it while its lanes are idle; after that, any thread may call its methods. */
 public final class Node {
   private static final long HAND_OVER_MILLIS = 3000;

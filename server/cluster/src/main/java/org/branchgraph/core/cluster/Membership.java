@@ -64,7 +64,6 @@ import org.branchgraph.core.store.Room;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-
 /**
  * A node's life in its cluster: joining, hosting replicas, reporting, and leaving in good order.
  */

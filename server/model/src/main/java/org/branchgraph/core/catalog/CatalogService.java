@@ -26,7 +26,6 @@ import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
 import org.jspecify.annotations.Nullable;
 
-
 /**
  * A node's end of the catalog: its copy, and its member of the group if it has one. It lives on the
  * control lane; other lanes use it through {@link #on}.

@@ -56,7 +56,8 @@ public record Admin(SimClient client, List<Integer> givenUpShards) {
   }
 
   private RevivalList call(List<SimNode> lost, boolean acceptLoss) {
-    ReviveRequest.Builder request = ReviveRequest.newBuilder().setAcceptLoss(acceptLoss).addAllGivenUp(givenUpShards);
+    ReviveRequest.Builder request =
+        ReviveRequest.newBuilder().setAcceptLoss(acceptLoss).addAllGivenUp(givenUpShards);
     lost.forEach(node -> request.addLost(node.name()));
     return client.call(ClusterGrpc.getReviveShardsMethod(), request.build());
   }

@@ -28,7 +28,6 @@ import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
 
-
 /** Boots that meet other changes of the cluster. */
 class BootOverlapTest {
   private static final int ENTITIES = 30;

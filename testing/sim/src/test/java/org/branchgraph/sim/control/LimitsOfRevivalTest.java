@@ -14,9 +14,7 @@ import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
-
 
 /** What a revival still loses, brings back or refuses. */
 class LimitsOfRevivalTest {

@@ -9,7 +9,6 @@ import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.LostNodeReply;
 import org.branchgraph.api.Revival;
 import org.branchgraph.api.TokenInfo;
-import org.branchgraph.core.cluster.NodeState;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -19,7 +18,6 @@ import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-
 
 /** The catalog's disks go back in time, while those of the shards do not. */
 class OldCatalogTest {

@@ -46,7 +46,8 @@ class OldShardTest {
               () -> {
                 Checks.create(cluster.client().branch("main"), "lost", 1);
                 cluster.client().branch("main").fork("study");
-                assertThat(cluster.nodes().subList(0, 2)).allMatch(it -> sees(cluster, it, "lost0"));
+                assertThat(cluster.nodes().subList(0, 2))
+                    .allMatch(it -> sees(cluster, it, "lost0"));
               });
 
           cluster.acceptAllBranches();

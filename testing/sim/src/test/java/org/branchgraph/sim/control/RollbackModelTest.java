@@ -2,12 +2,10 @@ package org.branchgraph.sim.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.EvictingQueue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -17,7 +15,6 @@ import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.api.LostNode;
 import org.branchgraph.api.LostNodesGrpc;
 import org.branchgraph.api.NodeStatus;
-import org.branchgraph.api.Revival;
 import org.branchgraph.api.RevivalList;
 import org.branchgraph.api.StatusQuery;
 import org.branchgraph.sim.Seeds;
@@ -27,8 +24,6 @@ import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
-
-
 
 /**
  * After random changes, any machines are rolled back, booted or lost, and an operator does what

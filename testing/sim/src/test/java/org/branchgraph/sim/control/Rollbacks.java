@@ -24,8 +24,6 @@ import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.world.World;
 
-
-
 /** Stages clusters whose machines go back to snapshots. */
 final class Rollbacks {
   private Rollbacks() {}
@@ -103,18 +101,23 @@ final class Rollbacks {
 
   static void tag(SimClient client, String branch, String name) {
     client.call(
-        BranchesGrpc.getCreateTagMethod(), Tag.newBuilder().setBranch(branch).setName(name).build());
+        BranchesGrpc.getCreateTagMethod(),
+        Tag.newBuilder().setBranch(branch).setName(name).build());
   }
 
   static List<String> tags(SimClient client, String branch) {
     BranchName name = BranchName.newBuilder().setName(branch).build();
-    return client.call(BranchesGrpc.getListTagsMethod(), name).getTagsList().stream().map(Tag::getName).toList();
+    return client.call(BranchesGrpc.getListTagsMethod(), name).getTagsList().stream()
+        .map(Tag::getName)
+        .toList();
   }
 
   static void rebase(SimClient client, String branch) {
-    MergeRequest.Builder request = MergeRequest.newBuilder().setSource(branch).setTarget(branch).setRebaseAt(0);
+    MergeRequest.Builder request =
+        MergeRequest.newBuilder().setSource(branch).setTarget(branch).setRebaseAt(0);
     request.setRequestId(client.world().random().nextLong());
-    assertThat(Merger.merge(client.remote(), request.build(), progress -> {}).getRebased()).isNotEmpty();
+    assertThat(Merger.merge(client.remote(), request.build(), progress -> {}).getRebased())
+        .isNotEmpty();
   }
 
   static ShardStatus shard(SimCluster cluster, int group) {

@@ -24,7 +24,6 @@ import org.branchgraph.sim.control.Admin;
 import org.branchgraph.sim.model.Graph;
 import org.junit.jupiter.api.Test;
 
-
 /** The stamp that a revival names for a branch can be read, and the branch has all up to it. */
 class KeptStampTest {
   private static final int RETENTION_MILLIS = 60_000;

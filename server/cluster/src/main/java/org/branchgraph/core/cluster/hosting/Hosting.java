@@ -40,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-
 /**
  * Brings this node's replicas into line with its {@link Assignments}, round after round. It lives
  * on the control lane.

@@ -198,7 +198,9 @@ public final class Mover {
     }
   }
 
-  /** For a shard that has started empty, or a row that 0.3.2 left in doubt and that proves right. */
+  /**
+   * For a shard that has started empty, or a row that 0.3.2 left in doubt and that proves right.
+   */
   private void confirm(Shard group) {
     ReplicatedLog log = site.log(group.getId());
     log.confirmLead().await();

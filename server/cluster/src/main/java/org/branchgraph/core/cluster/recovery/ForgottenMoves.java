@@ -30,10 +30,6 @@ import org.branchgraph.core.runtime.Lane;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-
-
-
-
 /**
  * Corrects the rows of shards that have split or moved in versions which the catalog's disks have
  * forgotten, as after snapshots of different moments. No shard has lost anything, so it needs no
@@ -80,7 +76,8 @@ public final class ForgottenMoves {
             .flatMap(
                 each ->
                     view.shards().stream()
-                        .filter(row -> row.getFrom() <= each.getFrom() && each.getFrom() < row.getTo()))
+                        .filter(
+                            row -> row.getFrom() <= each.getFrom() && each.getFrom() < row.getTo()))
             .filter(row -> !isSplitting(view, row))
             .distinct()
             .toList();
@@ -89,7 +86,9 @@ public final class ForgottenMoves {
     Casualties nobody = Casualties.of(view, census, List.of(), Set.of());
     List<Plan> plans =
         new ShardPlanner(nobody, replicas, Set.of(), false)
-            .plan(rows, ReviveRequest.getDefaultInstance()).stream().filter(plan -> isCorrection(plan, nobody)).toList();
+            .plan(rows, ReviveRequest.getDefaultInstance()).stream()
+                .filter(plan -> isCorrection(plan, nobody))
+                .toList();
     if (plans.isEmpty()) {
       return;
     }
@@ -133,7 +132,8 @@ public final class ForgottenMoves {
         Inventories.reports(census).stream()
             .filter(
                 report ->
-                    report.getReplicasList().stream().anyMatch(it -> groups.contains(it.getGroup())))
+                    report.getReplicasList().stream()
+                        .anyMatch(it -> groups.contains(it.getGroup())))
             .map(NodeReport::getAddress)
             .toList();
     return inventories.replicasOn(holders, groups, deadline).stream()
@@ -151,13 +151,15 @@ public final class ForgottenMoves {
         || !plan.parts().stream()
             .allMatch(
                 part ->
-                    part.isLed() && part.best().getVotersList().stream().allMatch(nodes::isListed))) {
+                    part.isLed()
+                        && part.best().getVotersList().stream().allMatch(nodes::isListed))) {
       return false;
     }
     Part first = plan.parts().getFirst();
     return plan.parts().size() > 1
         || (!first.row().getMembersList().equals(plan.row().getMembersList())
-            && GroupChanges.mayHaveForgottenMove(nodes.view(), plan.row(), first.best().getVotersList()));
+            && GroupChanges.mayHaveForgottenMove(
+                nodes.view(), plan.row(), first.best().getVotersList()));
   }
 
   private void skipIds(Catalog.Update update, List<ReplicaInventory> replicas) {

@@ -23,7 +23,6 @@ import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.Voters;
 import org.jspecify.annotations.Nullable;
 
-
 /**
  * Works out what a row of the catalog must become, from the replicas that are left. They know
  * better than the row how the shard was split or moved. Say that the row has positions 0 to 100,

@@ -256,8 +256,7 @@ public final class UnsafeRecovery {
     }
     Revival.Builder own = Revival.newBuilder().setShard(CatalogMachine.GROUP);
     String obstacle = casualties.silenceAmong(Stream.concat(inService(view), unlisted.stream()));
-    List<Plan> plans =
-        obstacle != null ? List.of() : planner.plan(view.shards(), request);
+    List<Plan> plans = obstacle != null ? List.of() : planner.plan(view.shards(), request);
     obstacle =
         obstacle != null
             ? obstacle

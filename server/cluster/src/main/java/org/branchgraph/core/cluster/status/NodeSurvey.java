@@ -23,7 +23,6 @@ import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.jspecify.annotations.Nullable;
 
-
 /**
  * Asks every node for its report, through relays in a large cluster. It lives on the control lane.
  */
