@@ -9,6 +9,7 @@ import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.world.World;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -31,6 +32,28 @@ class OldShardTest {
           cluster.acceptAllBranches();
           Checks.create(cluster.client().branch("main"), "later", 30);
           assertThat(Checks.entities(cluster.client().branch("main"))).isEqualTo(61);
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a replica that has missed a split cannot give up its child's positions",
+      failsWith = "has missed a split")
+  void aSplitThatIsLostIsKeptIfItsChildLivesOnElsewhere() {
+    Seeds.run(
+        1,
+        world -> {
+          SimCluster cluster = staged(world, MAIN);
+
+          lose(
+              cluster,
+              () -> {
+                Rollbacks.split(cluster, MAIN);
+                Rollbacks.place(cluster, FORKS + 1, 0, 1, 4);
+              });
+
+          cluster.acceptAllBranches();
+          assertThat(Checks.entities(cluster.client().branch("main"))).isEqualTo(31);
         });
   }
 

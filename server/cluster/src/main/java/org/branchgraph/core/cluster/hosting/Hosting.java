@@ -66,7 +66,7 @@ public final class Hosting {
   private final Vacancies vacancies;
   private final Assignments assignments;
   private final OpenReplicas open;
-  private final Departures departures;
+  private final RemovalWitnesses witnesses;
   private final ReplicaRemoval removal;
   private final Set<Integer> underRepair = new TreeSet<>();
   private final Batcher<Done, Done> rounds;
@@ -88,8 +88,8 @@ public final class Hosting {
     rangeOwners = new StoreRangeOwners(store, vacancies);
     assignments = new Assignments(self);
     open = new OpenReplicas(lane, store, replication, sites, rangeOwners, farewells);
-    departures = new Departures(parts.rpc(), store, this::reconcileSoon);
-    removal = new ReplicaRemoval(parts, rangeOwners, open, farewells, departures);
+    witnesses = new RemovalWitnesses(parts.rpc(), store, this::reconcileSoon);
+    removal = new ReplicaRemoval(parts, rangeOwners, open, farewells, witnesses);
     rangeOwners.all().forEach(tenancy -> underRepair.add(tenancy.getGroup()));
     rounds = new Batcher<>(lane, unused -> reconcile());
     parts
@@ -200,7 +200,7 @@ public final class Hosting {
 
   /** The groups whose replicas are kept here, though the catalog does not list them. */
   public List<Integer> unlisted() {
-    return departures.unconfirmed();
+    return witnesses.unconfirmed();
   }
 
   private void reconcileSoon() {

@@ -38,7 +38,7 @@ final class ReplicaRemoval {
   private final StoreRangeOwners rangeOwners;
   private final OpenReplicas open;
   private final Farewells farewells;
-  private final Departures departures;
+  private final RemovalWitnesses witnesses;
   private @Nullable History history;
 
   ReplicaRemoval(
@@ -46,12 +46,12 @@ final class ReplicaRemoval {
       StoreRangeOwners rangeOwners,
       OpenReplicas open,
       Farewells farewells,
-      Departures departures) {
+      RemovalWitnesses witnesses) {
     lane = parts.rpc().lane();
     store = parts.store();
     setAside = parts.setAside();
     assignments = new Assignments(parts.rpc().self());
-    this.departures = departures;
+    this.witnesses = witnesses;
     this.rangeOwners = rangeOwners;
     this.open = open;
     this.farewells = farewells;
@@ -66,11 +66,11 @@ final class ReplicaRemoval {
     List<Tenancy> waiting = new ArrayList<>();
     List<Tenancy> dropped = new ArrayList<>();
     boolean urgent = false;
-    departures.retain(unwanted);
+    witnesses.retain(unwanted);
     for (Tenancy tenancy : unwanted) {
       Shard row = PlacedGroups.get(view, tenancy.getGroup());
       List<Member> silent = farewells.silentVoters(tenancy.getGroup());
-      if (row != null && !departures.isConfirmed(tenancy, GroupChanges.hosts(view, row))) {
+      if (row != null && !witnesses.isConfirmed(tenancy, GroupChanges.hosts(view, row))) {
         continue;
       } else if (silent == null) {
         waiting.add(tenancy);

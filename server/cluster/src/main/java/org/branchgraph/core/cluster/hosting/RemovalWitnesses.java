@@ -2,6 +2,7 @@ package org.branchgraph.core.cluster.hosting;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -23,7 +24,7 @@ import org.branchgraph.core.store.Store;
  * Asks a group whether it has gone on without a replica that the catalog no longer lists. The
  * catalog's word is not enough, since its disks may be older than the replica. On the control lane.
  */
-final class Departures {
+final class RemovalWitnesses {
   private static final long ASK_MILLIS = 1000;
   private static final long PAUSE_MILLIS = 300;
 
@@ -49,7 +50,7 @@ final class Departures {
   private final Runnable onNews;
   private final Map<Integer, Case> cases = new TreeMap<>();
 
-  Departures(Rpc rpc, Store store, Runnable onNews) {
+  RemovalWitnesses(Rpc rpc, Store store, Runnable onNews) {
     this.rpc = rpc;
     this.store = store;
     this.onNews = onNews;
@@ -60,7 +61,9 @@ final class Departures {
   void retain(List<Tenancy> unlisted) {
     Map<Integer, Member> members =
         unlisted.stream().collect(Collectors.toMap(Tenancy::getGroup, Tenancy::getMember));
-    cases.entrySet().removeIf(each -> !each.getValue().member.equals(members.get(each.getKey())));
+    cases
+        .entrySet()
+        .removeIf(each -> !Objects.equals(each.getValue().member, members.get(each.getKey())));
   }
 
   /** Does not wait, as that would hold up all replicas. If it is false, news will follow. */
