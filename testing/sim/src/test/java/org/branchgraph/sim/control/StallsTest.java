@@ -6,6 +6,7 @@ import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,6 +60,34 @@ class StallsTest {
           world.await("a leader", 60_000, () -> cluster.replication().leaderOf(1) != null);
           Checks.create(cluster.client().branch("main"), "later", 1);
           assertThat(Checks.entities(cluster.client().branch("main"))).isEqualTo(32);
+        });
+  }
+
+  /** The third node has seen the disk gone while it still had every commit. */
+  @Test
+  @KnownIssue(
+      cause =
+          "a replica that never stopped cannot vouch that a voter's disk was gone before a boot",
+      failsWith = "the leader")
+  void aBootDuringAnotherNodesRefillStopsNoShard() {
+    Seeds.run(
+        1,
+        world -> {
+          SimCluster cluster = Outages.filled(world, 3);
+          SimNode emptied = cluster.node(1);
+          emptied.wipe();
+          cluster
+              .replication()
+              .groups()
+              .forEach(id -> cluster.replication().hold(id, emptied.address()));
+          emptied.start();
+          world.sleep(10_000);
+
+          cluster.node(2).cutPower();
+          cluster.node(2).start();
+
+          world.sleep(30_000);
+          assertThat(cluster.replication().leaderOf(1)).as("the leader").isNotNull();
         });
   }
 
