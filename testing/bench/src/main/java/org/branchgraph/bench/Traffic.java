@@ -340,12 +340,16 @@ final class Traffic {
 
   private void forkEditAndDelete(String name, Draws draws, long due, Tally tally) {
     try {
-      var fork = new Scenario(List.of(scenarios.main().branch().fork(name)));
-      tally.answered(Kind.FORK, due, System.nanoTime());
-      var edits = new WeakEdits(workload, basin, team, draws);
-      Patience.commit(fork.branch(), tx -> edits.addTo(Edits.of(tx), fork));
-      Tasks.sleep(CHURN_LIFE);
-      Patience.delete(database, name);
+      try {
+        var fork = new Scenario(List.of(scenarios.main().branch().fork(name)));
+        tally.answered(Kind.FORK, due, System.nanoTime());
+        var edits = new WeakEdits(workload, basin, team, draws);
+        Patience.commit(fork.branch(), tx -> edits.addTo(Edits.of(tx), fork));
+        Tasks.sleep(CHURN_LIFE);
+      } finally {
+        // A fork whose outcome is unknown may have been made.
+        Patience.delete(database, name);
+      }
     } catch (RuntimeException e) {
       tally.refused(due, String.valueOf(e.getMessage()));
       audit.judge("forking, editing and deleting " + name, e);
