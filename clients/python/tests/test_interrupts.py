@@ -7,16 +7,19 @@ import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from types import FrameType
 
 import pytest
 from cluster import Cluster, eventually
 from reading import props
 
-from branchgraph import Branch, Error, OutcomeUnknown, Transaction
+from branchgraph import Branch, Error, InvalidArgument, OutcomeUnknown, Result, Transaction
 from branchgraph._config import load
 from branchgraph._exit import Thread
 from branchgraph._nodes import Nodes
+from branchgraph._spool import Page
+from branchgraph.v1.query_pb2 import Datum, QueryPage
 
 
 def interrupted(call: Callable[[], object], point: int) -> bool:
@@ -37,6 +40,29 @@ def interrupted(call: Callable[[], object], point: int) -> bool:
     finally:
         sys.setprofile(None)
     return False
+
+
+class _Numbers:
+    """Three pages of one row each."""
+
+    def __init__(self) -> None:
+        self._left = [QueryPage(values=[Datum(integer=number)]) for number in (3, 2, 1)]
+
+    def fetch(self) -> Page | None:
+        return ((), self._left.pop()) if self._left else None
+
+    def close(self) -> None:
+        pass
+
+
+def test_an_interrupted_result_is_whole_or_raises() -> None:
+    for point in itertools.count():
+        result = Result(["n"], _Numbers(), None)  # type: ignore[arg-type]
+        if not interrupted(partial(list, result), point):
+            break
+        with suppress(InvalidArgument):
+            assert list(result) == [(1,), (2,), (3,)], point
+    assert point > 10
 
 
 def test_an_interrupt_while_a_thread_starts_leaves_sigterm_unblocked() -> None:

@@ -167,11 +167,7 @@ class Result:
             raise InvalidArgument("a result of over 8 MiB can be read only once; keep its rows")
         if self._kept is not None and index < self._fetched:
             return self._kept[index - first_kept]
-        page = None if self._ended else self._fetch()
-        self._ended = page is None
-        if page is not None:
-            self._keep(page)
-        return page
+        return None if self._ended else self._fetch()
 
     def _keep(self, page: Page) -> None:
         self._failure = InvalidArgument(
@@ -184,7 +180,6 @@ class Result:
             if self._kept.bytes > _KEPT_BYTES_MAX and not self._keeps_all:
                 self._kept = None
         self._fetched += 1
-        self._failure = None
 
     def _fetch(self) -> Page | None:
         """After any failure it fails again, so that part of a result never passes for all of it."""
@@ -196,7 +191,11 @@ class Result:
         except Error as error:
             self._failure = error
             raise
-        self._failure = None
+        if page is None:
+            self._ended = True
+        else:
+            self._keep(page)
+        self._failure = None  # Last, since an interrupt can come between any two lines.
         return page
 
 

@@ -1,7 +1,7 @@
 """The pages of a result that have been fetched."""
 
+import os
 import tempfile
-import threading
 import weakref
 from typing import IO, Any
 
@@ -20,7 +20,6 @@ class Spool:
         self.bytes = 0
         self._pages: list[tuple[tuple[Any, ...], QueryPage | slice]] = []
         self._file: IO[bytes] | None = None
-        self._lock = threading.Lock()  # Arrow's readers call from threads of their own.
 
     def __len__(self) -> int:
         return len(self._pages)
@@ -30,19 +29,19 @@ class Spool:
         if isinstance(page, QueryPage):
             return front, page
         assert self._file is not None
-        with self._lock:
-            self._file.seek(page.start)
-            return front, QueryPage.FromString(self._file.read(page.stop - page.start))
+        # Arrow's threads and forked workers all share the file's offset.
+        stored = os.pread(self._file.fileno(), page.stop - page.start, page.start)
+        return front, QueryPage.FromString(stored)
 
     def add(self, page: Page, size: int) -> None:
         self.bytes += size
         if self.bytes <= _MEMORY_BYTES_MAX:
             self._pages.append(page)
             return
-        with self._lock:
-            if self._file is None:
-                self._file = tempfile.TemporaryFile(prefix="branchgraph-")  # noqa: SIM115
-                weakref.finalize(self, self._file.close)
-            start = self._file.seek(0, 2)
-            end = start + self._file.write(page[1].SerializeToString())
+        if self._file is None:
+            self._file = tempfile.TemporaryFile(prefix="branchgraph-")  # noqa: SIM115
+            weakref.finalize(self, self._file.close)
+        start = self._file.tell()
+        end = start + self._file.write(page[1].SerializeToString())
+        self._file.flush()
         self._pages.append((page[0], slice(start, end)))
