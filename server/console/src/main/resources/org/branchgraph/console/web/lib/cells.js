@@ -1,7 +1,7 @@
 // The cells of a query's result: how they read, and the order that ORDER BY gives them.
 import { value, visible } from './format.js';
 
-/** A cell has its first datum, the text of its whole value, and the key by which it sorts. */
+/** A cell has its first datum, its parts, the text of its whole value, and the key by which it sorts. */
 export function rowsOf({ columns, values }) {
   const rest = values.toReversed();
   const rows = [];
@@ -40,12 +40,12 @@ function takeCell(rest) {
   const keysOf = (cells) => cells.map((cell) => cell.key);
   if (list !== undefined) {
     const items = take(list);
-    return { datum, text: `[${items.map((item) => item.text).join(', ')}]`, key: keyed('list', keysOf(items)) };
+    return { datum, parts: items, text: `[${items.map((item) => item.text).join(', ')}]`, key: keyed('list', keysOf(items)) };
   } else if (map) {
     const entries = take(map.keys.length).map((cell, i) => ({ ...cell, name: map.keys[i] }));
     const text = `{${entries.map((entry) => `${visible(entry.name)}: ${entry.text}`).join(', ')}}`;
-    entries.sort((a, b) => compareKeys(a.name, b.name));
-    return { datum, text, key: keyed('map', entries.length, entries.map((entry) => entry.name), keysOf(entries)) };
+    const sorted = entries.toSorted((a, b) => compareKeys(a.name, b.name));
+    return { datum, parts: entries, text, key: keyed('map', sorted.length, sorted.map((entry) => entry.name), keysOf(sorted)) };
   } else if (entity) {
     const text = `(${visible(entity.id)}${entity.type && `:${visible(entity.type)}`}${propsOf(entity)})`;
     return { datum, text, key: keyed('entity', entity.id) };
@@ -54,7 +54,7 @@ function takeCell(rest) {
     return { datum, text, key: keyed('link', link.source, link.type, link.target, link.key) };
   } else if (path !== undefined) {
     const steps = take(2 * path + 1);
-    return { datum, text: pathText(steps.map((step) => step.datum)), key: keyed('path', keysOf(steps)) };
+    return { datum, parts: steps, text: pathText(steps.map((step) => step.datum)), key: keyed('path', keysOf(steps)) };
   }
   return { datum, text: isNull({ datum }) ? 'null' : value(datum), key: scalarKey(datum) };
 }

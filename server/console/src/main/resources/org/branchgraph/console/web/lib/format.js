@@ -57,8 +57,10 @@ function escaped(character) {
   return hex.length > 4 ? `\\u{${hex}}` : `\\u${hex}`;
 }
 
+export const escapeUnseen = (text) => text.replace(UNSEEN, escaped);
+
 /** A user's text, such that two which differ look different. */
-export const visible = (text) => isolated(text.replace(UNSEEN, escaped));
+export const visible = (text) => isolated(escapeUnseen(text));
 
 const BYTES_SHOWN = 16;
 

@@ -1,5 +1,6 @@
 // Draws an entity between those that link to it, on the left, and those it links to, on the right.
 import { svg } from './dom.js';
+import { escapeUnseen } from './format.js';
 
 const WIDTH = 860;
 export const BOX = { width: 176, height: 30 };
@@ -14,8 +15,8 @@ export function fit(text, width, font) {
   ruler.font = `${font} ${getComputedStyle(document.body).fontFamily}`;
   // The page's digits are all as wide as the zero.
   const fits = (shown) => ruler.measureText(shown.replace(/\d/g, '0')).width <= width;
-  const letters = [...text];
-  let shown = text;
+  let shown = escapeUnseen(text);
+  const letters = [...shown];
   for (let kept = Math.min(letters.length - 1, LETTERS_MAX); kept > 0 && !fits(shown); kept--) {
     const head = Math.floor(kept / 3);
     shown = [...letters.slice(0, head), '…', ...letters.slice(head - kept)].join('');
@@ -28,7 +29,7 @@ export function box(style, x, y, label, target) {
   return svg(
     `${target ? 'a' : 'g'}.${style}`,
     target && { href: target },
-    svg('title', label),
+    svg('title', escapeUnseen(label)),
     svg('rect', rect),
     svg('text', { x, y }, fit(label, BOX.width - 20, style === 'centre' ? 'bold 13px' : '13px')),
   );

@@ -1,5 +1,6 @@
 // The small parts that pages share, and their loading, empty and error states.
 import { fill, h, href } from './dom.js';
+import { escapeUnseen } from './format.js';
 
 const RETRY_MILLIS = 2000;
 
@@ -89,7 +90,7 @@ export function searchBox(label, key, initial, changed) {
 export function matcher(typed) {
   const wanted = typed.trim().toLowerCase();
   const words = /^"(.+)"$/.exec(wanted)?.[1];
-  const forms = words ? [wanted, ` ${words} `] : [wanted];
+  const forms = (words ? [wanted, ` ${words} `] : [wanted]).flatMap((form) => [form, escapeUnseen(form)]);
   return (text) => {
     const shown = ` ${text} `.replace(/[\u2068\u2069]/g, '').toLowerCase();
     return forms.some((form) => shown.includes(form));

@@ -2,7 +2,7 @@
 import { listBranches } from '../lib/api.js';
 import { fill, h, link } from '../lib/dom.js';
 import { COLLATOR, count, counted, stampTime, time, visible } from '../lib/format.js';
-import { labelTexts } from '../lib/labels.js';
+import { hasLabels, labelTexts } from '../lib/labels.js';
 import { badge, card, empty, later, matcher, searchBox } from '../lib/widgets.js';
 
 const AT_ONCE = 50;
@@ -22,7 +22,8 @@ export function branches(params, signal) {
     function draw() {
       const wanted = search.value.trim();
       const matches = matcher(wanted);
-      const found = all.filter((branch) => matches(branch.name) || labelTexts(branch).some(matches));
+      const hasAll = /^[^,=]+=.*,.*=/.test(wanted) ? hasLabels(wanted) : () => false;
+      const found = all.filter((branch) => matches(branch.name) || labelTexts(branch).some(matches) || hasAll(branch));
       const depth = all.length <= OPEN_AT_FIRST_MAX ? Infinity : 1;
       if (found.length === 0) fill(tree, empty('No branch has such a name or label.'));
       else fill(tree, wanted ? level(found, forks, 0) : level(forks.get(TOP), forks, depth));
@@ -73,7 +74,8 @@ function row({ name, parent, forkedAt, mirror, writers, expiresUnixMillis, label
     parent && [
       h('span.muted.push', { title: `stamp ${forkedAt}` }, `forked from ${parent}, ${stampTime(forkedAt)}`),
       link('Changes', 'diff', { to: name }),
-      link('Log', 'log', { branch: name }),
     ],
+    !parent && h('span.push'),
+    link('Log', 'log', { branch: name }),
   );
 }

@@ -29,7 +29,7 @@ export const commit = ({ branch = 'main', stamp }, signal) =>
     const about = [
       ['When', time(made.unixMicros / 1000)],
       ['By', orNone(made.author)],
-      ['Message', orNone(made.message)],
+      ['Message', orNone(visible(made.message))],
       made.mergedFrom && ['Merged from', made.mergedFrom],
       made.mergedAuthors?.length && ['With work by', made.mergedAuthors.join(', ')],
     ];

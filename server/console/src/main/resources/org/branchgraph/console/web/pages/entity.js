@@ -39,7 +39,7 @@ async function sample(place) {
   do {
     ({ entities } = await read(place.snapshot, { scan: { cursor: entities.cursor } }));
   } while (entities.found.length === 0 && entities.cursor);
-  const columns = [idColumn('Id', (row) => row.id, place), textColumn('Type', (row) => row.type), propsColumn];
+  const columns = [idColumn('Id', (row) => row.id, place), textColumn('Type', (row) => visible(row.type)), propsColumn];
   const table = new Table(columns, 'This branch is empty.');
   return card(
     `Entities in ${place.name}`,
@@ -73,7 +73,7 @@ async function details(place, id) {
       'div.sidebar',
       card(
         id,
-        found.type && badge(found.type, 'busy'),
+        found.type && badge(visible(found.type), 'busy'),
         props.length ? facts(props) : empty('No props.'),
         h('p.muted.stamp', `As of ${stampTime(stamp)}, stamp `, link(stamp, 'entity', { branch: place.name, id, at: stamp })),
       ),
@@ -93,8 +93,8 @@ const tally = ({ links, more }) => `${count(links.length)}${more ? '+' : ''}`;
 function linkTable(title, end, { links, more }, place) {
   const columns = [
     idColumn(end === 'source' ? 'Source' : 'Target', (row) => row[end], place),
-    textColumn('Type', (row) => row.type),
-    textColumn('Key', (row) => row.key),
+    textColumn('Type', (row) => visible(row.type)),
+    textColumn('Key', (row) => visible(row.key)),
     propsColumn,
   ];
   return card(title, more && `The first ${count(links.length)}`, new Table(columns, 'None.').show(links, more));

@@ -1,11 +1,12 @@
 // A branch's commits, newest first, fetched a part at a time.
 import { call } from '../lib/api.js';
 import { fill, h, link } from '../lib/dom.js';
-import { orNone, time } from '../lib/format.js';
+import { orNone, time, visible } from '../lib/format.js';
 import { Table, textColumn } from '../lib/table.js';
-import { card, failure, later, paramsForm } from '../lib/widgets.js';
+import { card, failure, later, paramsForm, remember, remembered } from '../lib/widgets.js';
 
 const COMMITS_AT_ONCE = 100;
+const LOADED = 'commits loaded';
 
 export function log(params, signal) {
   const form = paramsForm('log', params, 'Show', [
@@ -22,7 +23,8 @@ async function commits({ branch = 'main', author, id }, signal) {
     textColumn('Commit', (commit) => commit.stamp, changes),
     textColumn('When', (commit) => time(commit.unixMicros / 1000)),
     textColumn('By', (commit) => orNone(commit.author)),
-    textColumn('Message', (commit) => orNone(commit.message)),
+    textColumn('Message', (commit) => orNone(visible(commit.message))),
+    textColumn('Merged from', (commit) => orNone(commit.mergedFrom)),
   ];
   const table = new Table(columns, 'There is none within retention.');
   const tools = h('div.tools');
@@ -37,8 +39,7 @@ async function commits({ branch = 'main', author, id }, signal) {
     throw error;
   }
 
-  async function extend() {
-    const enough = found.length + COMMITS_AT_ONCE;
+  async function extend(enough) {
     while (rest && found.length < enough && !signal.aborted) {
       const page = await call('Log', rest).catch(unlessForgotten);
       found.push(...page.commits);
@@ -52,9 +53,10 @@ async function commits({ branch = 'main', author, id }, signal) {
 
   function onclick({ target: button }) {
     fill(tools);
-    extend().catch((error) => fill(tools, button, failure(error.message)));
+    remember(LOADED, found.length + COMMITS_AT_ONCE);
+    extend(found.length + COMMITS_AT_ONCE).catch((error) => fill(tools, button, failure(error.message)));
   }
 
-  await extend();
+  await extend(remembered(LOADED) ?? COMMITS_AT_ONCE);
   return [card(`Commits of ${branch}`, null, table.element), tools];
 }
