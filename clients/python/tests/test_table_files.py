@@ -1,13 +1,16 @@
 """The command line's CSV and Parquet files, as other programs read them."""
 
 import csv
+import io
 import os
+import pty
 import subprocess
 import uuid
 from pathlib import Path
 from typing import Any
 
 import duckdb
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet
 from cluster import LAUNCHER, Cluster
@@ -50,10 +53,47 @@ def test_text_in_a_csv_is_no_formula(cluster: Cluster) -> None:
     )
     printed = query(cluster, f"UNWIND {values} AS x RETURN x AS `=x`, 0", "--format", "csv").stdout
     assert [row[0] for row in csv.reader(printed.splitlines(keepends=True))] == [
-        *["'=x", "'=1+1", "'+1", "'-x", "'@a", "' =a", "'\t1", "a;=b", 'a,"é"\n'],
+        *["'=x", "'=1+1", "'+1", "'-x", "'@a", "' =a", "'\t1", "a;'=b", 'a,"é"\n'],
         *["", "", "-1", "-2.5", "[-1]"],
     ]
     assert '\n"",0\n,0\n' in printed
+
+
+def test_no_cell_is_a_formula_whatever_a_spreadsheet_parts_the_csv_at(cluster: Cluster) -> None:
+    values = r"""['ok;=1+1;', 'a\t+b', 'a\n@b', 'a\r-b', 'a; \"=b', ['x;=y']]"""
+    printed = query(cluster, f"UNWIND {values} AS x RETURN 'g', x, 1", "--format", "csv").stdout
+    for delimiter in ",;\t":
+        cells = [
+            cell for row in csv.reader(io.StringIO(printed), delimiter=delimiter) for cell in row
+        ]
+        assert [cell for cell in cells if cell.lstrip(' "').startswith(tuple("=+-@"))] == []
+
+
+def test_no_row_of_a_csv_is_a_blank_line(cluster: Cluster) -> None:
+    printed = query(
+        cluster, "UNWIND ['a', null, '  ', 'b'] AS x RETURN x", "--format", "csv"
+    ).stdout
+    assert pd.read_csv(io.StringIO(printed))["x"].fillna("null").tolist() == [
+        "a",
+        "null",
+        "  ",
+        "b",
+    ]
+
+
+def test_a_csv_sends_no_control_character_to_a_terminal(cluster: Cluster) -> None:
+    text = r"RETURN 'a\u001b[2Jb' AS x"
+    screen, terminal = pty.openpty()
+    command = [str(LAUNCHER), "query", "--config", str(cluster.config), text, "--format", "csv"]
+    subprocess.run(command, stdin=subprocess.DEVNULL, stdout=terminal, check=True)
+    os.write(terminal, b"end")
+    os.close(terminal)
+    shown = b""
+    while not shown.endswith(b"end"):
+        shown += os.read(screen, 4096)
+    os.close(screen)
+    assert shown.split() == [b"x", rb"a\u001b[2Jb", b"end"]
+    assert "a\x1b[2Jb" in query(cluster, text, "--format", "csv").stdout
 
 
 def test_a_failure_leaves_the_old_file(cluster: Cluster, tmp_path: Path) -> None:

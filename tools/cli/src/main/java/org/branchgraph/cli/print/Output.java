@@ -6,7 +6,10 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.google.common.base.Suppliers;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import picocli.CommandLine.Model.CommandSpec;
@@ -51,6 +54,13 @@ public final class Output {
   /** Standard output, for a result too large to build in memory. */
   public PrintWriter out() {
     return command.commandLine().getOut();
+  }
+
+  /** Of standard output. {@code System.console()} would need standard input to be one too. */
+  public static boolean isTerminal() throws IOException {
+    return Files.readSymbolicLink(Path.of("/proc/self/fd/1"))
+        .toString()
+        .matches("/dev/(pts/|tty|console).*");
   }
 
   public PrintWriter err() {

@@ -12,6 +12,8 @@ import java.util.Locale;
 import org.branchgraph.cli.common.ClientCommand;
 import org.branchgraph.cli.common.ClientOptions;
 import org.branchgraph.cli.common.UsageException;
+import org.branchgraph.cli.print.Output;
+import org.branchgraph.cli.print.Printable;
 import org.branchgraph.cli.print.Words;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.QueryResult;
@@ -97,7 +99,8 @@ public final class QueryCommand extends ClientCommand {
     Iterator<List<?>> rows =
         Iterators.transform(result.iterator(), row -> QueryPrinter.trees(warnings.noting(row)));
     if (file == null) {
-      ResultFiles.writeCsv(columns, rows, output.out());
+      ResultFiles.writeCsv(
+          columns, rows, output.out(), Output.isTerminal() ? Printable::lines : text -> text);
     } else {
       long count =
           format == Format.CSV

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
@@ -35,10 +36,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ResultFiles {
   /**
-   * A spreadsheet would run a text that begins so, also in a cell that it cuts off at a semicolon.
+   * Where a spreadsheet may begin a cell that it would run. One that parts cells at semicolons or
+   * tabs ignores the quotes of all columns but the first.
    */
   private static final Pattern FORMULA =
-      Pattern.compile("^(?=[\\t\\r]|[\\s\\p{Z}\\p{Cf}]*[=+\\-@\\uFF1D\\uFF0B\\uFF0D\\uFF20])");
+      Pattern.compile(
+          "^(?=[\\t\\r])|(?<![^;\\t\\r\\n])(?=[\\s\\p{Z}\\p{Cf}\"&&[^\\t\\r\\n]]*+[=+\\-@\\uFF1D\\uFF0B\\uFF0D\\uFF20])");
 
   private static final CharMatcher OTHER_SEPARATORS = CharMatcher.anyOf(";\t");
 
@@ -51,7 +54,7 @@ public final class ResultFiles {
 
         @Override
         public boolean quoteValue(int line, int field, String value) {
-          return OTHER_SEPARATORS.matchesAnyOf(value);
+          return value.isBlank() || OTHER_SEPARATORS.matchesAnyOf(value);
         }
       };
 
@@ -60,21 +63,34 @@ public final class ResultFiles {
   public static long writeCsv(List<String> columns, Iterator<? extends List<?>> rows, Path file)
       throws IOException {
     try (var out = new PartialFile(file)) {
-      long count = writeCsv(columns, rows, new OutputStreamWriter(out.stream(), UTF_8));
+      long count =
+          writeCsv(columns, rows, new OutputStreamWriter(out.stream(), UTF_8), text -> text);
       out.publish();
       return count;
     }
   }
 
-  /** Null is an empty field, and the empty text is in quotes. It leaves the writer open. */
-  public static long writeCsv(List<String> columns, Iterator<? extends List<?>> rows, Writer out)
+  /**
+   * Null is an empty field, and the empty text is in quotes. So is a null that is alone in its row,
+   * since readers skip a blank line. It leaves the writer open.
+   *
+   * @param escape is applied to the text of each field
+   */
+  public static long writeCsv(
+      List<String> columns,
+      Iterator<? extends List<?>> rows,
+      Writer out,
+      UnaryOperator<String> escape)
       throws IOException {
     CsvWriter csv = CsvWriter.builder().quoteStrategy(QUOTES).build(out);
-    csv.writeRecord(Lists.transform(columns, ResultFiles::field));
+    csv.writeRecord(Lists.transform(columns, name -> escape.apply(field(name))));
+    String forNull = columns.size() == 1 ? "" : null;
     long count = 0;
     for (; rows.hasNext(); count++) {
       var record = csv.writeRecord();
-      rows.next().forEach(value -> record.writeField(value == null ? null : field(value)));
+      rows.next()
+          .forEach(
+              value -> record.writeField(value == null ? forNull : escape.apply(field(value))));
       record.endRecord();
     }
     csv.flush();
@@ -83,7 +99,7 @@ public final class ResultFiles {
 
   private static String field(Object value) {
     String text = spelt(value);
-    return value instanceof Number || !FORMULA.matcher(text).lookingAt() ? text : "'" + text;
+    return value instanceof Number ? text : FORMULA.matcher(text).replaceAll("'");
   }
 
   /** Text as it is, bytes in Base64, and lists and maps as JSON. */
