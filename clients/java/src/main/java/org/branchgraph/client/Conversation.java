@@ -263,7 +263,7 @@ final class Conversation {
       if (session != null || operation.hasQuery()) {
         proceed();
       } else {
-        ShardGate gate = route.gateFor(firstEntity(), begin.getStrong() || anchor != null);
+        ShardGate gate = route.gateFor(firstEntity(), edits, operation, begin.getStrong());
         gate.pass(attempts, result, this::proceed, this::fail);
       }
     }

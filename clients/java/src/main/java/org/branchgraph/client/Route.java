@@ -12,6 +12,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.branchgraph.api.Anchors;
+import org.branchgraph.api.Edit;
 import org.branchgraph.api.IdHash;
 import org.branchgraph.api.RequestOrBuilder;
 import org.branchgraph.api.Stretch;
@@ -102,11 +105,32 @@ final class Route {
     return known.nodes.length == 0 || id.isEmpty() || isLight() ? hint : known.of(id);
   }
 
-  /** For a transaction that starts with this entity, which may be empty. */
-  ShardGate gateFor(String id, boolean needsLeader) {
+  /**
+   * For a transaction that starts with this entity, which may be empty. One that needs several
+   * shards gets a gate of its own, since its silence says nothing of any one of them.
+   */
+  ShardGate gateFor(String id, List<Edit> edits, RequestOrBuilder operation, boolean strong) {
     Leaders known = leaders;
     long shard = known.nodes.length == 0 || id.isEmpty() ? -1 : known.shardOf(id);
-    return gates.computeIfAbsent(new GateKey(shard, needsLeader), key -> new ShardGate());
+    if (shard != -1 && idsOf(edits, operation).anyMatch(other -> known.shardOf(other) != shard)) {
+      return new ShardGate();
+    }
+    GateKey key = new GateKey(shard, strong || !edits.isEmpty());
+    return gates.computeIfAbsent(key, unused -> new ShardGate());
+  }
+
+  private static Stream<String> idsOf(List<Edit> edits, RequestOrBuilder operation) {
+    return Stream.concat(
+        edits.stream().flatMap(Route::idsOf), operation.getGet().getIdsList().stream());
+  }
+
+  private static Stream<String> idsOf(Edit edit) {
+    return switch (edit.getKindCase()) {
+      case LINK -> Stream.of(edit.getLink().getSource(), edit.getLink().getTarget());
+      case UNLINK -> Stream.of(edit.getUnlink().getSource(), edit.getUnlink().getTarget());
+      case SET_FRAME -> edit.getSetFrame().getIdsList().stream();
+      default -> Stream.of(Anchors.of(edit));
+    };
   }
 
   /** Whether this client does too little here to be worth a connection to each shard's leader. */

@@ -14,8 +14,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.api.BranchInfo;
+import org.branchgraph.api.Edit;
+import org.branchgraph.api.Get;
 import org.branchgraph.api.IdHash;
 import org.branchgraph.api.Reply;
+import org.branchgraph.api.Request;
+import org.branchgraph.api.SetProps;
 import org.branchgraph.api.Stretch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,6 +63,23 @@ class LostShardTest {
   }
 
   @Test
+  void commitsThatAlsoNeedTheLostShardDoNotCloseTheSoundShardsGate() {
+    Route route = new Route(new BranchKey(1, 1), "");
+    Answer answer = new Answer();
+    answer.stretches = served().getStretchesList();
+    route.learn(answer, "");
+    List<Edit> both = List.of(set(WELL), set(LOST));
+    Request.Builder commit = Request.newBuilder();
+    Request.Builder read = Request.newBuilder().setGet(Get.newBuilder().addIds(WELL).addIds(LOST));
+
+    ShardGate sound = route.gateFor(WELL, List.of(set(WELL), set(WELL)), commit, true);
+
+    assertThat(route.gateFor(WELL, List.of(set(WELL)), commit, true)).isSameAs(sound);
+    assertThat(route.gateFor(WELL, both, commit, true)).isNotSameAs(sound);
+    assertThat(route.gateFor(WELL, List.of(), read, true)).isNotSameAs(sound);
+  }
+
+  @Test
   void theyFollowOnceAProbeIsServed() {
     node.script = request -> served();
 
@@ -82,6 +103,10 @@ class LostShardTest {
     Transaction tx = branch.transaction(Isolation.WEAK);
     tx.set(id, Map.of("n", 1));
     return tx.commitAsync();
+  }
+
+  private static Edit set(String id) {
+    return Edit.newBuilder().setSet(SetProps.newBuilder().setId(id)).build();
   }
 
   private static String idWhoseHashHasSign(int sign) {
