@@ -120,7 +120,8 @@ public final class ChangeService {
       return Pages.unread(span);
     }
     Span held = Spans.before(span, read.getLayer(), replica.shard().getTo());
-    if (layerBytes(replica, read.getLayer()) <= SMALL_LAYER_BYTES) {
+    if (isTrailOfOneRecord(read, span)
+        || layerBytes(replica, read.getLayer()) <= SMALL_LAYER_BYTES) {
       return read(shard, read, List.of(span));
     }
     ChangeIndex index = ofOneCommit(replica, request);
@@ -135,6 +136,12 @@ public final class ChangeService {
     }
     Page page = read(shard, read, spans);
     return page.getResume().isEmpty() ? page.resumingAt(resume) : page;
+  }
+
+  private static boolean isTrailOfOneRecord(ScanSpec read, Span span) {
+    return read.getHistoryBytes() > 0
+        && span.isWithinEntity()
+        && span.equals(Spans.of(span.getFrom()));
   }
 
   /** The spans' pages as one, up to the first that is cut short. */

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class LongTrail extends AbstractIterator<List<Version>> {
   public static final int BYTES_MAX = 4 << 20;
 
+  /** After a smaller read, the next takes twice as many stops. */
+  private static final int SMALL_READ_BYTES = BYTES_MAX / 8;
+
   private final BiFunction<Long, Long, List<Version>> read;
   private List<Long> stops;
   private long since;
@@ -27,8 +30,11 @@ public final class LongTrail extends AbstractIterator<List<Version>> {
 
   /** Whether a scan may have left out some of the record's versions. */
   public static boolean isCutShort(List<Version> versions) {
-    return versions.size() > 1
-        && versions.stream().mapToLong(Version::getSerializedSize).sum() >= BYTES_MAX;
+    return versions.size() > 1 && bytesOf(versions) >= BYTES_MAX;
+  }
+
+  private static long bytesOf(List<Version> versions) {
+    return versions.stream().mapToLong(Version::getSerializedSize).sum();
   }
 
   @Override
@@ -43,10 +49,12 @@ public final class LongTrail extends AbstractIterator<List<Version>> {
       }
       since = until;
       stops = stops.subList(width, stops.size());
+      if (bytesOf(versions) < SMALL_READ_BYTES) {
+        width *= 2;
+      }
       if (!versions.isEmpty()) {
         return VersionTrail.of(versions).getFirst().versions();
       }
-      width *= 2;
     }
     return endOfData();
   }
