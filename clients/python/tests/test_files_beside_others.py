@@ -86,6 +86,29 @@ def test_an_import_replaces_them_whole(
         assert holds(copy, version)
 
 
+@pytest.mark.parametrize("options", [[], ["--part", "1/1"]])
+def test_an_import_without_their_links_writes_nothing(
+    cluster: Cluster, db: Database, branch: Branch, tmp_path: Path, options: list[str]
+) -> None:
+    copy = db.branch("main").fork(branch.name + "-copy")
+    before = copy.digest().digest
+    save(branch, "q", range(4))
+    entities = exported(cluster, branch, tmp_path)[:2]
+    command = [str(LAUNCHER), "import", "--branch", copy.name, "--config", str(cluster.config)]
+    done = subprocess.run([*command, *entities, *options], capture_output=True, check=False)
+    assert b"is a file or store" in done.stderr and copy.digest().digest == before
+
+
+def test_parts_that_go_by_commits_carry_them(
+    cluster: Cluster, db: Database, branch: Branch, tmp_path: Path
+) -> None:
+    copy = db.branch("main").fork(branch.name + "-copy")
+    write(branch, 0)
+    files = exported(cluster, branch, tmp_path)
+    cluster.ask("import", "--branch", copy.name, *files, "--part", "1/1", "--missing", "skip")
+    assert holds(copy, 0)
+
+
 def test_a_table_that_replaces_all_leaves_them_alone(
     cluster: Cluster, branch: Branch, tmp_path: Path
 ) -> None:

@@ -189,11 +189,14 @@ final class CommitPlanner implements AutoCloseable {
     if (PropOperations.areAmong(steps)) {
       plan.delegateTo(new PropOperations(steps, !nearLimit, requestBudget));
     }
-    if (isRetry) {
+    boolean isGuarded = LayoutGuard.isNeededFor(steps);
+    if (isRetry && !isGuarded) {
       plan.dependOnLittle(steps);
     }
     plan.add(steps);
-    LayoutGuard.check(plan, steps, editReads, shell.getMessage());
+    if (isGuarded) {
+      new LayoutGuard(plan, editReads, requestBudget, shell.getMessage()).check(steps);
+    }
     CommitRequest.Builder request = request(shell, plan, editReads, nearLimit);
     if (!plan.writes().hasCleared()) {
       return request;

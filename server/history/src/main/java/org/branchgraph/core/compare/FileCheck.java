@@ -1,5 +1,6 @@
 package org.branchgraph.core.compare;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the files and stores that some changes have left unreadable. */
 final class FileCheck {
+  /** Each may have 1,024 parts. */
+  private static final int SUSPECTS_AT_ONCE = 16;
+
   private static final ByteString STAND_IN = Slots.STAND_IN.toByteString();
 
   private final Lookups lookups;
@@ -67,13 +71,7 @@ final class FileCheck {
         damaged.add(Keys.entity(link));
       }
     }
-    Iterator<String> ids = suspects.iterator();
-    for (Holder holder : holders(suspects)) {
-      String id = ids.next();
-      if (holder != null && holder.hasStandIn() && !isWhole(id, holder)) {
-        damaged.add(id);
-      }
-    }
+    Iterables.partition(suspects, SUSPECTS_AT_ONCE).forEach(some -> check(some, damaged));
     return ownersOf(damaged);
   }
 
@@ -107,27 +105,42 @@ final class FileCheck {
     return Chunks.isHidden(prop) && !Chunks.describesStore(prop);
   }
 
-  private boolean isWhole(String id, Holder holder) {
-    if (!Chunks.isChunk(id)) {
-      List<String> top = Slots.chunksIn(Chunks.FILE_SLOT, read(Slots.around(id, Chunks.FILE_SLOT)));
-      return holder.names(top) && (top.isEmpty() || sizes(top).equals(List.of(holder.size())));
+  private void check(List<String> ids, Set<String> damaged) {
+    List<@Nullable Holder> holders = holders(ids);
+    SpanReader links =
+        reader(Lists.transform(ids, id -> Chunks.isChunk(id) ? Slots.all(id) : Slots.around(id, Chunks.FILE_SLOT)));
+    List<List<ByteString>> slots = new ArrayList<>();
+    while (links.hasNext()) {
+      slots.add(
+          Pages.versions(next(links)).stream()
+              .map(Version::getKey)
+              .filter(Slots::isLink)
+              .sorted(Comparator.comparing(Slots::slot))
+              .toList());
     }
-    List<ByteString> parts =
-        Pages.versions(read(Slots.all(id))).stream()
-            .map(Version::getKey)
-            .filter(Slots::isLink)
-            .sorted(Comparator.comparing(Slots::slot))
-            .toList();
-    if (!Slots.areAllParts(id, parts)) {
-      return !Chunks.isIndex(id);
+    Iterator<@Nullable Holder> chunks =
+        holders(slots.stream().flatMap(List::stream).map(Slots::chunk).toList()).iterator();
+    for (int i = 0; i < ids.size(); i++) {
+      List<Long> sizes = new ArrayList<>();
+      slots.get(i).forEach(_ -> sizes.add(chunks.next() instanceof Holder it ? it.size() : -1));
+      if (holders.get(i) instanceof Holder holder
+          && holder.hasStandIn()
+          && !isWhole(ids.get(i), holder, slots.get(i), sizes)) {
+        damaged.add(ids.get(i));
+      }
     }
-    List<Long> sizes = sizes(Lists.transform(parts, Slots::chunk));
-    return holder.number(Chunks.PART_SIZE) == sizes.getFirst()
-        && holder.number(Chunks.SIZE) == sizes.stream().mapToLong(each -> each).sum();
   }
 
-  private List<Long> sizes(List<String> chunks) {
-    return holders(chunks).stream().map(chunk -> chunk == null ? -1 : chunk.size()).toList();
+  private static boolean isWhole(String id, Holder holder, List<ByteString> slots, List<Long> sizes) {
+    long size = sizes.stream().mapToLong(each -> each).sum();
+    if (!Chunks.isChunk(id)) {
+      return holder.names(Lists.transform(slots, Slots::chunk))
+          && (slots.isEmpty() || size == holder.size());
+    }
+    return !Chunks.isIndex(id)
+        || (Slots.areAllParts(id, slots)
+            && sizes.indexOf(holder.number(Chunks.PART_SIZE)) == 0
+            && holder.number(Chunks.SIZE) == size);
   }
 
   private Set<String> ownersOf(Set<String> damaged) {

@@ -146,7 +146,7 @@ record ChunkClient(SimBranch branch) {
     return range.getData().toStringUtf8();
   }
 
-  private static Edit fill(String id, String slot, @Nullable String chunk) {
+  static Edit fill(String id, String slot, @Nullable String chunk) {
     Slot.Builder set = Slot.newBuilder().setKey(slot).setChunk(chunk == null ? "" : chunk);
     return chunks(EditChunks.newBuilder().setId(id).setSet(set));
   }

@@ -56,6 +56,11 @@ class WholeFilesTest {
                           Edit.newBuilder().setDelete(part.getTarget()).setDetach(true).build()),
                   tx -> tx.link(ID, Chunks.TYPE, other, "/q/c/2", Map.of()),
                   tx -> tx.link("root", "has", other),
+                  tx -> {
+                    String bare = Chunks.indexId("/q/c/0", List.of(other));
+                    tx.create(bare, Chunks.TYPE, Map.of(), Chunks.STAND_IN);
+                    tx.edit(ChunkClient.fill(ID, "/q/c/0", bare));
+                  },
                   tx -> tx.query("MATCH (n), (m {note: 'x'}) CREATE (m)-[:has]->(n)"));
           for (Consumer<SimTransaction> edit : edits) {
             assertThatThrownBy(() -> site.branch("main").write(edit))

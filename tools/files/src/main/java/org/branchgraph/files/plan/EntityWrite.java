@@ -51,7 +51,17 @@ public final class EntityWrite {
             : RowRules.retyping(row, stored.type(), "on the branch", options);
     return retyping
         .or(() -> RowRules.tooLarge(stored == null ? Map.of() : stored.props(), props))
-        .or(() -> RowRules.falseChunk(row, stored == null));
+        .or(() -> RowRules.falseChunk(row, stored == null))
+        .or(this::lackOfChunks);
+  }
+
+  private Optional<String> lackOfChunks() {
+    boolean needsLinks =
+        SlotPlanner.holdsChunks(row)
+            && (row.content().isEmpty() || row.content().equals(Chunks.STAND_IN));
+    return stored == null && needsLinks && options.links.isEmpty()
+        ? Optional.of(SlotPlanner.needsLinks(row.id()))
+        : Optional.empty();
   }
 
   /** An entity that is not kept is written in any case, which saves it from a sweep. */

@@ -60,6 +60,11 @@ final class SlotPlanner {
             || entity.props().keySet().stream().anyMatch(Chunks::describesStore));
   }
 
+  static String needsLinks(String id) {
+    return "%s is a file or store, and its props that start with ~ need its links of the type ~chunk; import those of the same export too, or leave out both"
+        .formatted(quote(id));
+  }
+
   static boolean isSlot(Link link) {
     return Chunks.fillsSlot(link.source(), link.type(), link.target(), link.key());
   }
@@ -189,10 +194,7 @@ final class SlotPlanner {
     if (firstLink == null && isSame) {
       putContent(isFile ? ByteString.EMPTY : row.content());
     } else if ((firstLink == null && hasStoredSlots) || (isFile && !namesFileChunk(hidden))) {
-      plan.refusals.offer(
-          at,
-          "%s is a file or store, and its props that start with ~ need its links of the type ~chunk; import those of the same export too, or leave out both"
-              .formatted(quote(id)));
+      plan.refusals.offer(at, needsLinks(id));
     } else if (stored == null) {
       fillEmptySlots();
       setMetadata(row, true);

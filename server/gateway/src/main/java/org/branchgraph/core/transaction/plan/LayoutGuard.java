@@ -11,19 +11,25 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.branchgraph.api.Anchors;
 import org.branchgraph.api.Chunks;
 import org.branchgraph.api.Edit;
+import org.branchgraph.api.EditChunks;
 import org.branchgraph.api.ImportMarks;
 import org.branchgraph.api.Link;
 import org.branchgraph.api.Prop;
+import org.branchgraph.api.Slot;
 import org.branchgraph.core.graph.Holder;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Messages;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
@@ -32,6 +38,7 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Failure;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a commit that would leave a file or store as nobody wrote it. It judges what the plan
@@ -46,7 +53,20 @@ public final class LayoutGuard {
     void judge(T subject, Page before, Page after);
   }
 
+  private record FileChange(@Nullable Holder was, Holder is) {
+    boolean isNew() {
+      return was == null || !was.hasStandIn();
+    }
+
+    boolean onlyAdds() {
+      return was == null || is.hidden().entrySet().containsAll(was.hidden().entrySet());
+    }
+  }
+
+  private record Top(String file, String chunk, long size) {}
+
   private final WritePlan plan;
+  private final RequestBudget requestBudget;
   private final RecordSource source;
   private final boolean isImport;
 
@@ -63,23 +83,28 @@ public final class LayoutGuard {
   private final Set<String> detachedChunks = new LinkedHashSet<>();
   private final SetMultimap<String, ByteString> linked = LinkedHashMultimap.create();
   private final Set<ByteString> unlinked = new LinkedHashSet<>();
-  private final Set<Link> filled = new LinkedHashSet<>();
 
-  private LayoutGuard(WritePlan plan, RecordSource source, boolean isImport) {
+  /** By an index that is linked as a whole, the entity that links it. */
+  private final Map<String, String> indexes = new LinkedHashMap<>();
+
+  /**
+   * @param source what is read there, the commit must check
+   * @param message the commit's
+   */
+  public LayoutGuard(WritePlan plan, RecordSource source, RequestBudget requestBudget, String message) {
     this.plan = plan;
     this.source = source;
-    this.isImport = isImport;
+    this.requestBudget = requestBudget;
+    isImport = ImportMarks.read(message).getImportBegan() != 0;
   }
 
-  /** Call it once the plan has all these steps. What it reads, the commit must check. */
-  public static void check(
-      WritePlan plan, List<WritePlan.Step> steps, RecordSource source, String message) {
-    for (WritePlan.Step step : steps) {
-      if (step instanceof WritePlan.EditStep each && bearsOnLayout(each.edit())) {
-        new LayoutGuard(plan, source, ImportMarks.read(message).getImportBegan() != 0).run(steps);
-        return;
+  public static boolean isNeededFor(List<WritePlan.Step> steps) {
+    for (int i = 0; i < steps.size(); i++) {
+      if (steps.get(i) instanceof WritePlan.EditStep each && bearsOnLayout(each.edit())) {
+        return true;
       }
     }
+    return false;
   }
 
   private static boolean bearsOnLayout(Edit edit) {
@@ -115,41 +140,60 @@ public final class LayoutGuard {
         || edit.getSetContent().getContent().equals(Chunks.STAND_IN);
   }
 
-  private void run(List<WritePlan.Step> steps) {
-    for (WritePlan.Step step : steps) {
-      if (step instanceof WritePlan.EditStep each) {
-        note(each.edit());
-      }
-    }
+  /** Call it once the plan has all these steps. */
+  public void check(List<WritePlan.Step> steps) {
+    forEachEdit(steps, this::note);
     stores.removeIf(id -> rewritten.contains(id) || deleted.contains(id));
     compare(stores, Holder::span, this::checkStore);
-    unlinked.removeIf(link -> deleted.contains(Keys.entity(link)));
-    compare(unlinked, Spans::of, this::checkUnlinked);
-    checkDetached();
+    if (!unlinked.isEmpty() || !detachedChunks.isEmpty()) {
+      checkCuts(steps);
+    }
     checkLinked();
-    compare(files, Holder::span, this::checkFile);
+    compare(indexes.keySet(), id -> Spans.entity(id, Part.HEADER, Part.OUT), this::checkIndex);
+    checkFiles();
+  }
+
+  private void forEachEdit(List<WritePlan.Step> steps, Consumer<Edit> action) {
+    for (WritePlan.Step step : steps) {
+      requestBudget.step(0);
+      if (step instanceof WritePlan.EditStep each) {
+        action.accept(each.edit());
+      }
+    }
+  }
+
+  /** The link by which the edit fills a slot, without props. */
+  private static @Nullable Link filling(Edit edit) {
+    Slot slot = edit.getChunks().getSet();
+    if (!slot.getChunk().isEmpty()) {
+      return Slots.link(edit.getChunks().getId(), slot.getKey(), slot.getChunk());
+    }
+    Link link = edit.getLink();
+    return Chunks.fillsSlot(link) ? Slots.link(link.getSource(), link.getKey(), link.getTarget()) : null;
   }
 
   private void note(Edit edit) {
     String id = Anchors.of(edit);
+    if (filling(edit) instanceof Link link) {
+      if (Chunks.isIndex(link.getTarget()) && (edit.hasChunks() || !isImport)) {
+        indexes.put(link.getTarget(), id);
+      }
+      if (edit.hasLink()) {
+        requestBudget.take(Weights.ENTRY + link.getSerializedSize());
+        linked.put(id, Keys.out(link));
+      }
+      if (link.getKey().equals(Chunks.FILE_SLOT)) {
+        files.add(id);
+      }
+    }
     switch (edit.getKindCase()) {
       case CHUNKS -> {
         rewritten.add(id);
-        String slot = edit.getChunks().getSet().getKey();
-        filled.add(Slots.link(id, slot, edit.getChunks().getSet().getChunk()));
-        if (slot.equals(Chunks.FILE_SLOT)
-            || (edit.getChunks().hasClear()
-                && Chunks.FILE_SLOT.startsWith(edit.getChunks().getClear()))) {
+        EditChunks change = edit.getChunks();
+        if (change.hasClear()
+            ? Chunks.FILE_SLOT.startsWith(change.getClear())
+            : Chunks.FILE_SLOT.equals(change.getSet().getKey())) {
           files.add(id);
-        }
-      }
-      case LINK -> {
-        if (Chunks.fillsSlot(edit.getLink())) {
-          linked.put(id, Keys.out(edit.getLink()));
-          filled.add(Slots.link(id, edit.getLink().getKey(), edit.getLink().getTarget()));
-          if (edit.getLink().getKey().equals(Chunks.FILE_SLOT)) {
-            files.add(id);
-          }
         }
       }
       case UNLINK -> {
@@ -198,19 +242,28 @@ public final class LayoutGuard {
     }
   }
 
-  private void checkUnlinked(ByteString link, Page before, Page after) {
-    boolean wasThere = before.getCount() > 0 || filled.contains(Keys.link(link).build());
-    if (wasThere && after.getCount() == 0) {
-      throw cut(link);
-    }
-  }
-
-  private void checkDetached() {
-    for (Link link : filled) {
-      if (detachedChunks.contains(link.getTarget()) && !deleted.contains(link.getSource())) {
-        throw cut(Keys.out(link));
-      }
-    }
+  private void checkCuts(List<WritePlan.Step> steps) {
+    Set<ByteString> made = new HashSet<>();
+    forEachEdit(
+        steps,
+        edit -> {
+          if (filling(edit) instanceof Link link && !deleted.contains(link.getSource())) {
+            if (detachedChunks.contains(link.getTarget())) {
+              throw cut(Keys.out(link));
+            } else if (unlinked.contains(Keys.out(link))) {
+              made.add(Keys.out(link));
+            }
+          }
+        });
+    unlinked.removeIf(link -> deleted.contains(Keys.entity(link)));
+    compare(
+        unlinked,
+        Spans::of,
+        (link, before, after) -> {
+          if (after.getCount() == 0 && (before.getCount() > 0 || made.contains(link))) {
+            throw cut(link);
+          }
+        });
     compare(
         detachedChunks,
         id -> Spans.links(id, true, Chunks.TYPE),
@@ -274,46 +327,53 @@ public final class LayoutGuard {
                     .toList()));
   }
 
-  private void checkFile(String id, Page before, Page after) {
-    Holder was = deleted.contains(id) ? null : Holder.of(before);
-    Holder is = Holder.of(after);
-    if (is == null || !is.hasStandIn()) {
-      return;
+  /** The commit fails by itself for a chunk that is missing. */
+  private void checkIndex(String index, Page before, Page after) {
+    List<ByteString> parts =
+        Pages.versions(after).stream().map(Version::getKey).filter(Slots::isLink).toList();
+    if (Messages.exists(after) && !Slots.areAllParts(index, parts)) {
+      throw refusal(indexes.getOrDefault(index, index), "it needs all parts of '%s'".formatted(index));
     }
-    boolean isSame =
-        was != null && was.hasStandIn() && was.withoutStore().equals(is.withoutStore());
-    if (Chunks.isChunk(id)) {
-      if (was != null
-          && !is.hidden().entrySet().containsAll(was.hidden().entrySet())
-          && !Slots.areAllParts(id, linked.get(id))) {
-        throw refusal(id, "its size cannot be changed");
-      }
-      return;
-    }
-    compare(
-        List.of(id),
-        _ -> Slots.around(id, Chunks.FILE_SLOT),
-        (_, stored, planned) -> {
-          List<String> chunks = Slots.chunksIn(Chunks.FILE_SLOT, planned);
-          if (chunks.isEmpty() && isImport && (was == null || !was.hasStandIn())) {
-            return;
-          } else if (!isSame || !chunks.equals(Slots.chunksIn(Chunks.FILE_SLOT, stored))) {
-            requireFit(id, is, chunks);
-          }
-        });
   }
 
-  private void requireFit(String id, Holder file, List<String> chunks) {
-    if (!file.names(chunks)) {
-      throw misfit(id);
-    }
+  private void checkFiles() {
+    Map<String, FileChange> changes = new LinkedHashMap<>();
     compare(
-        chunks,
+        files,
         Holder::span,
-        (_, _, after) -> {
-          // The commit fails by itself for a chunk that is missing.
-          if (Holder.of(after) instanceof Holder top && top.size() != file.size()) {
-            throw misfit(id);
+        (id, before, after) -> {
+          if (Holder.of(after) instanceof Holder is && is.hasStandIn()) {
+            Holder was = deleted.contains(id) ? null : Holder.of(before);
+            var change = new FileChange(was == null ? null : was.withoutStore(), is.withoutStore());
+            if (!Chunks.isChunk(id)) {
+              changes.put(id, change);
+            } else if (!change.onlyAdds() && !Slots.areAllParts(id, linked.get(id))) {
+              throw refusal(id, "its size cannot be changed");
+            }
+          }
+        });
+    List<Top> tops = new ArrayList<>();
+    compare(
+        changes.entrySet(),
+        file -> Slots.around(file.getKey(), Chunks.FILE_SLOT),
+        (file, before, after) -> {
+          Holder is = file.getValue().is();
+          List<String> chunks = Slots.chunksIn(Chunks.FILE_SLOT, after);
+          boolean isSame =
+              is.equals(file.getValue().was()) && chunks.equals(Slots.chunksIn(Chunks.FILE_SLOT, before));
+          if (isSame || (isImport && chunks.isEmpty() && file.getValue().isNew())) {
+            return;
+          } else if (!is.names(chunks)) {
+            throw misfit(file.getKey());
+          }
+          chunks.forEach(chunk -> tops.add(new Top(file.getKey(), chunk, is.size())));
+        });
+    compare(
+        tops,
+        top -> Holder.span(top.chunk()),
+        (top, _, after) -> {
+          if (Holder.of(after) instanceof Holder chunk && chunk.size() != top.size()) {
+            throw misfit(top.file());
           }
         });
   }
@@ -326,6 +386,7 @@ public final class LayoutGuard {
       Iterator<Span> span = spans.iterator();
       Iterator<T> subject = some.iterator();
       for (Page page : pages) {
+        requestBudget.step(page.bytes());
         judge.judge(subject.next(), page, plan.writes().over(span.next(), page));
       }
       rest = rest.subList(pages.size(), rest.size());

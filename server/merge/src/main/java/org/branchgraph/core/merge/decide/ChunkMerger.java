@@ -236,7 +236,7 @@ final class ChunkMerger {
         all,
         (slot, chunks) -> {
           Row row = new Row(chunks);
-          if (!row.source().equals(row.target()) && takes(id, slot, row, ours, choices)) {
+          if (!row.source().equals(row.target()) && takes(id, slot, row, theirs, choices)) {
             fill(id, slot, row.target(), row.source());
           }
         });
@@ -281,16 +281,16 @@ final class ChunkMerger {
             side.content(one.getFirst()), itsSide.content(other.getFirst()));
   }
 
-  private boolean takes(String id, String slot, Row row, EntityState ours, ArrayChoices choices) {
+  private boolean takes(String id, String slot, Row row, EntityState theirs, ArrayChoices choices) {
     Choice choice = choices.of(slot);
     boolean isGzip = choices.isGzip(slot);
     if (choice != Choice.BY_CHUNK) {
       return choice == Choice.SOURCE;
     } else if (slot.equals(Chunks.FILE_SLOT)) {
-      // Both sides name the same chunk, so one of them is damaged.
+      // The bytes are the same, so a link matters only if the target has lost its own.
       return row.source().size() == 1
           && ByteString.fromHex(Chunks.hashIn(row.source().getFirst()))
-              .equals(Slots.withRealContent(ours).getContentHash());
+              .equals(Slots.withRealContent(theirs).getContentHash());
     } else if (!row.isChange(row.source()) || !row.isChange(row.target())) {
       return row.isChange(row.source());
     } else if (isGzip && areEqual(row.source(), sides.source(), row.target(), sides.target())) {
