@@ -29,6 +29,11 @@ An import makes a new file in many commits: entities first, then links. Its comm
 A store's missing chunks would read as fill values, so the importer writes its metadata last. The importer of 0.6.0 and an import in parts by commits do not.
 Parts of 0.6.0 that go by commits have no mark, and are refused at a file. Loads by files are one commit, and have only the rules that need no read.
 
+## Under faults
+
+`FilesUnderFaultsTest` races weak writers with others that write back stale props and links. Its first run showed that a stale `~size` can be set on a file that has since become small. That stays allowed: the prop means nothing beside plain content, and `set_content` leaves the same state.
+Files were not added to the campaign, since a new workload changes what all its fixed seeds play.
+
 ## What cannot be found
 
 A slot that 0.6.0 let a query remove from an array looks like a chunk of fill values. `check` cannot name that. `diff` shows it as removed chunks, and a revert brings them back.

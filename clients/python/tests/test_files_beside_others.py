@@ -86,7 +86,7 @@ def test_an_import_replaces_them_whole(
         assert holds(copy, version)
 
 
-@pytest.mark.parametrize("options", [[], ["--part", "1/1"]])
+@pytest.mark.parametrize("options", [[], ["--part", "1/1", "--no-attach"]])
 def test_an_import_without_their_links_writes_nothing(
     cluster: Cluster, db: Database, branch: Branch, tmp_path: Path, options: list[str]
 ) -> None:
@@ -104,7 +104,7 @@ def test_parts_that_go_by_commits_carry_them(
 ) -> None:
     copy = db.branch("main").fork(branch.name + "-copy")
     write(branch, 0)
-    files = exported(cluster, branch, tmp_path)
+    files = [*exported(cluster, branch, tmp_path), "--no-attach"]
     cluster.ask("import", "--branch", copy.name, *files, "--part", "1/1", "--missing", "skip")
     assert holds(copy, 0)
 

@@ -108,7 +108,10 @@ final class FileCheck {
   private void check(List<String> ids, Set<String> damaged) {
     List<@Nullable Holder> holders = holders(ids);
     SpanReader links =
-        reader(Lists.transform(ids, id -> Chunks.isChunk(id) ? Slots.all(id) : Slots.around(id, Chunks.FILE_SLOT)));
+        reader(
+            Lists.transform(
+                ids,
+                id -> Chunks.isChunk(id) ? Slots.all(id) : Slots.around(id, Chunks.FILE_SLOT)));
     List<List<ByteString>> slots = new ArrayList<>();
     while (links.hasNext()) {
       slots.add(
@@ -122,7 +125,7 @@ final class FileCheck {
         holders(slots.stream().flatMap(List::stream).map(Slots::chunk).toList()).iterator();
     for (int i = 0; i < ids.size(); i++) {
       List<Long> sizes = new ArrayList<>();
-      slots.get(i).forEach(_ -> sizes.add(chunks.next() instanceof Holder it ? it.size() : -1));
+      slots.get(i).forEach(_ -> sizes.add(chunks.next() instanceof Holder it ? it.size() : -1L));
       if (holders.get(i) instanceof Holder holder
           && holder.hasStandIn()
           && !isWhole(ids.get(i), holder, slots.get(i), sizes)) {
@@ -131,7 +134,8 @@ final class FileCheck {
     }
   }
 
-  private static boolean isWhole(String id, Holder holder, List<ByteString> slots, List<Long> sizes) {
+  private static boolean isWhole(
+      String id, Holder holder, List<ByteString> slots, List<Long> sizes) {
     long size = sizes.stream().mapToLong(each -> each).sum();
     if (!Chunks.isChunk(id)) {
       return holder.names(Lists.transform(slots, Slots::chunk))

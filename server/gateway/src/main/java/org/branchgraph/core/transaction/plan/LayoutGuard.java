@@ -91,7 +91,8 @@ public final class LayoutGuard {
    * @param source what is read there, the commit must check
    * @param message the commit's
    */
-  public LayoutGuard(WritePlan plan, RecordSource source, RequestBudget requestBudget, String message) {
+  public LayoutGuard(
+      WritePlan plan, RecordSource source, RequestBudget requestBudget, String message) {
     this.plan = plan;
     this.source = source;
     this.requestBudget = requestBudget;
@@ -169,7 +170,9 @@ public final class LayoutGuard {
       return Slots.link(edit.getChunks().getId(), slot.getKey(), slot.getChunk());
     }
     Link link = edit.getLink();
-    return Chunks.fillsSlot(link) ? Slots.link(link.getSource(), link.getKey(), link.getTarget()) : null;
+    return Chunks.fillsSlot(link)
+        ? Slots.link(link.getSource(), link.getKey(), link.getTarget())
+        : null;
   }
 
   private void note(Edit edit) {
@@ -332,7 +335,8 @@ public final class LayoutGuard {
     List<ByteString> parts =
         Pages.versions(after).stream().map(Version::getKey).filter(Slots::isLink).toList();
     if (Messages.exists(after) && !Slots.areAllParts(index, parts)) {
-      throw refusal(indexes.getOrDefault(index, index), "it needs all parts of '%s'".formatted(index));
+      throw refusal(
+          indexes.getOrDefault(index, index), "it needs all parts of '%s'".formatted(index));
     }
   }
 
@@ -360,7 +364,8 @@ public final class LayoutGuard {
           Holder is = file.getValue().is();
           List<String> chunks = Slots.chunksIn(Chunks.FILE_SLOT, after);
           boolean isSame =
-              is.equals(file.getValue().was()) && chunks.equals(Slots.chunksIn(Chunks.FILE_SLOT, before));
+              is.equals(file.getValue().was())
+                  && chunks.equals(Slots.chunksIn(Chunks.FILE_SLOT, before));
           if (isSame || (isImport && chunks.isEmpty() && file.getValue().isNew())) {
             return;
           } else if (!is.names(chunks)) {
