@@ -27,7 +27,7 @@ The night's small reads and commits go through sessions, which this does not tou
 One sum of weights is kept with each edition of the catalog, and an update is judged once its body has run, by its net growth. So a move or a replacement needs no special case, and an overfull catalog can shrink.
 
 The hard part was the reserve. The old limit allowed a branch for each 8 KiB of heap, but a backup adds a pin for each branch, four backups are kept, the log of backups lists each branch 32 times, and a plan takes about 5 KiB for each while it is made.
-That is more than 8 KiB, so the old limit could not be backed up on any heap. A branch now counts as 5.6 KB against 9/32 of the heap, one for each 20 KB. The reserve goes with the name, so that a deleted branch is as cheap as before.
+That is more than 8 KiB, so the old limit could not be backed up on any heap. A branch now counts as 7.1 KB against 9/32 of the heap, one for each 25 KB. The reserve goes with the name, so that a deleted branch is as cheap as before.
 
 | Option for labels | Verdict |
 | --- | --- |
@@ -38,6 +38,18 @@ That is more than 8 KiB, so the old limit could not be backed up on any heap. A 
 Which tables are *refused* is still a list, in `Draft`. Refusing by default would stop recovery and deletions in a full catalog, which is worse than what it prevents. All tables are *counted*.
 
 The catalog is not in the heap's budget. If it were, a full one would use up the quarter that large requests share, and all of them would go one at a time.
+
+## What only real nodes showed
+
+The first version passed the simulation and all reproductions. Three real nodes of 192 MiB, filled with forks to the new limit (10,080 then), lost one in the fifth backup.
+Class histograms showed that the weights at rest were right, about 5.3 KB for a branch after five backups. The rest was transient, and had two causes:
+
+- The end of a backup changes three rows for each branch. That was more than the 20,000 recent changes that a node keeps, so every node fetched the whole catalog after every backup. It now keeps half as many changes as there are rows.
+- A whole catalog was adopted as new rows, while running calls still held the former edition: 250,000 row objects for 80,000 rows, where two copies explain 160,000. `CatalogSnapshot.withOnly` now shares the rows that are the same.
+
+The reserve for a name also went from 4.5 to 6 KB, since a plan that is repeated or abandoned keeps its pins for a day. Five backups and four exports of a full cluster then ran without a refusal, and 72 MB of heap were live after the backups, against 87.
+
+The next run raised the guard's alarm in `partner forget`, the very command that the refusal advises: it removed 67,000 pins in one update. `PartnerForgetting` now decides in one update, and removes the rest in batches.
 
 ## What is left
 

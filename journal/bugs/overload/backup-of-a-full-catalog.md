@@ -8,6 +8,6 @@
 
 **Fix.** A name and its labels count with a [reserve](../../design/counting-at-the-doors.md#the-catalog) for their backups, and `SyncSource.plan` draws `PlanWeight` before it builds. A catalog from before the limit gets a refusal that names the heap.
 
-**Cost.** A heap of 1 GiB allows about 54,000 branches where it allowed 131,000, of which it could back up fewer than a third five times. It allows about 2.3 million short labels where it allowed 5.6 million.
+**Cost.** A heap of 1 GiB allows about 42,000 branches where it allowed 131,000, though at that many no backup had room. It allows about 2.3 million short labels where it allowed 5.6 million.
 
 **Test.** `FullCatalogTest.whatUsersCanStoreIsBackedUpAgainAndAgainAndRestoredOnTheSameHeap`, for each way to fill the catalog, and `anOverfullCatalogStartsAndShrinks`.

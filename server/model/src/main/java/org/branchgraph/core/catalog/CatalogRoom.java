@@ -36,8 +36,10 @@ record CatalogRoom(long stored, long ofTransfers, long reserved, long inManifest
 
   private static final int COPIES = 2;
 
-  /** The pins of four backups and of one that is under way, and the branch's part in their logs. */
-  private static final int RESERVE_PER_NAME = 4500;
+  /**
+   * The pins of the last backups, of one that is under way and of some that failed, and their logs.
+   */
+  private static final int RESERVE_PER_NAME = 6000;
 
   /**
    * A restore sends the manifest in one message of at most 96 MiB, which also lists the branches.

@@ -1,12 +1,16 @@
 package org.branchgraph.core.catalog;
 
+import com.google.common.collect.Collections2;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.branchgraph.core.runtime.Invariants;
@@ -97,6 +101,35 @@ final class CatalogSnapshot implements CatalogView {
         nextVersion, nextRows, nextBranches, nextShards, nextStarts, nextShortcuts, nextRoom);
   }
 
+  /**
+   * The edition with just these rows. It shares those that are the same here, since work that is
+   * under way still holds this one, and a heap has no room for two catalogs.
+   */
+  CatalogSnapshot withOnly(long nextVersion, List<RowChange> all) {
+    Set<String> same = new HashSet<>();
+    List<RowChange> added = new ArrayList<>();
+    for (RowChange change : all) {
+      if (rows.get(change.getPath()) instanceof CatalogRow row
+          && change.hasValue()
+          && row.version == change.getVersion()
+          && row.bytes.equals(change.getValue())) {
+        same.add(change.getPath());
+      } else {
+        added.add(change);
+      }
+    }
+    // Removals come first, since one shard may have taken another's place.
+    Stream<RowChange> removed =
+        rows.keySet().stream()
+            .filter(path -> !same.contains(path))
+            .map(path -> RowChange.newBuilder().setPath(path).build());
+    return with(nextVersion, Stream.concat(removed, added.stream()).toList());
+  }
+
+  int rowCount() {
+    return rows.size();
+  }
+
   private static <K, V> TreePMap<K, V> set(TreePMap<K, V> map, K key, @Nullable V value) {
     return value == null ? map.minus(key) : map.plus(key, value);
   }
@@ -127,11 +160,10 @@ final class CatalogSnapshot implements CatalogView {
   }
 
   @Override
-  public List<String> keys(CatalogTable<?> table) {
+  public Collection<String> keys(CatalogTable<?> table) {
     String start = table.path("");
-    return startingWith(start).keySet().stream()
-        .map(path -> path.substring(start.length()))
-        .toList();
+    return Collections2.transform(
+        startingWith(start).keySet(), path -> path.substring(start.length()));
   }
 
   /** The rows that a guard of this path covers. */

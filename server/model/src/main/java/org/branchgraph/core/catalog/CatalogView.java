@@ -24,7 +24,7 @@ public interface CatalogView {
   <R extends MessageLite> SortedMap<String, R> rows(CatalogTable<R> table, String prefix);
 
   /** In order. It parses no row. */
-  List<String> keys(CatalogTable<?> table);
+  Collection<String> keys(CatalogTable<?> table);
 
   /** The branch with this id, deleted or not. */
   @Nullable Branch branch(int id);

@@ -238,7 +238,7 @@ public final class Draft implements Catalog.Update {
   }
 
   @Override
-  public List<String> keys(CatalogTable<?> table) {
+  public Collection<String> keys(CatalogTable<?> table) {
     guard(table.path(""), true);
     return base.keys(table);
   }

@@ -24,7 +24,7 @@ import org.branchgraph.core.store.Store;
  * Any thread may ask for the current edition.
  */
 final class StoredCatalog {
-  private static final int RECENT_CHANGES_MAX = 20_000;
+  private static final int RECENT_CHANGES_KEPT = 20_000;
   private static final long RECENT_BYTES_MAX = Runtime.getRuntime().maxMemory() / 32;
   private static final byte ROWS = 'r';
   private static final byte VERSION = 'v';
@@ -90,7 +90,10 @@ final class StoredCatalog {
     }
     changes.forEach(this::hash);
     store(changes, delta.getVersion(), batch);
-    current = (whole ? CatalogSnapshot.EMPTY : current).with(delta.getVersion(), changes);
+    current =
+        whole
+            ? current.withOnly(delta.getVersion(), changes)
+            : current.with(delta.getVersion(), changes);
   }
 
   /**
@@ -143,7 +146,9 @@ final class StoredCatalog {
   private void remember(List<RowChange> changes) {
     recent.addAll(changes);
     changes.forEach(change -> recentBytes += change.getValue().size());
-    while (recent.size() > RECENT_CHANGES_MAX || recentBytes > RECENT_BYTES_MAX) {
+    // A backup changes three rows for each branch, which must not make all nodes fetch everything.
+    int changesMax = Math.max(RECENT_CHANGES_KEPT, current.rowCount() / 2);
+    while (recent.size() > changesMax || recentBytes > RECENT_BYTES_MAX) {
       RowChange oldest = recent.removeFirst();
       recentBytes -= oldest.getValue().size();
       recentBase = oldest.getVersion();

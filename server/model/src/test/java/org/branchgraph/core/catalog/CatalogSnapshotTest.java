@@ -39,6 +39,39 @@ class CatalogSnapshotTest {
     }
   }
 
+  @Test
+  void aWholeCatalogReplacesAnEditionAndSharesTheRowsThatAreTheSame() {
+    for (int seed = 0; seed < 200; seed++) {
+      Random random = new Random(seed);
+      CatalogSnapshot common = changed(CatalogSnapshot.EMPTY, random, 10);
+      CatalogSnapshot own = changed(common, random, 3);
+      CatalogSnapshot leaders = changed(common, random, 4);
+      NODES.forEach(own::shardsOn);
+
+      CatalogSnapshot adopted = own.withOnly(leaders.version(), leaders.whole().getChangesList());
+
+      assertThat(adopted.whole()).isEqualTo(leaders.whole());
+      assertThat(adopted.room()).isEqualTo(leaders.room());
+      assertThat(adopted.shards()).containsExactlyElementsOf(leaders.shards());
+      for (String node : NODES) {
+        assertThat(adopted.shardsOn(node)).isEqualTo(leaders.shardsOn(node));
+        NodeRow row = own.get(CatalogTable.NODES, node);
+        if (row != null && row.equals(leaders.get(CatalogTable.NODES, node))) {
+          assertThat(adopted.get(CatalogTable.NODES, node)).isSameAs(row);
+        }
+      }
+    }
+  }
+
+  private static CatalogSnapshot changed(CatalogSnapshot first, Random random, int times) {
+    CatalogSnapshot edition = first;
+    for (int i = 0; i < times; i++) {
+      long version = edition.version() + 1;
+      edition = edition.with(version, List.of(anyChange(random, version)));
+    }
+    return edition;
+  }
+
   private static RowChange anyChange(Random random, long version) {
     String node = NODES.get(random.nextInt(NODES.size()));
     int id = 1 + random.nextInt(4);

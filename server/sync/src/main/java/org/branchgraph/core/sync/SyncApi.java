@@ -26,13 +26,11 @@ import org.branchgraph.core.sync.chunk.Retries;
 import org.branchgraph.core.sync.lineage.Runs;
 import org.branchgraph.core.sync.receive.ChunkInbox;
 import org.branchgraph.core.sync.receive.DeliveryDriver;
-import org.branchgraph.core.sync.receive.DeliveryTransitions;
 import org.branchgraph.core.sync.receive.PartnerReports;
 import org.branchgraph.core.sync.receive.Pruning;
 import org.branchgraph.core.sync.receive.RestoreRoom;
 import org.branchgraph.core.sync.receive.RunPlaces;
 import org.branchgraph.core.sync.receive.Spreader;
-import org.branchgraph.core.sync.receive.UnfinishedLoads;
 import org.branchgraph.core.sync.send.GlobMatching;
 import org.branchgraph.core.sync.send.SyncSource;
 import org.branchgraph.core.view.ViewReader;
@@ -73,14 +71,7 @@ public final class SyncApi {
         SyncSourceGrpc.getForgetPartnerMethod(),
         Caller.Role.ADMIN,
         (caller, request, deadline) ->
-            source.forget(
-                request.getId(),
-                ClientChange.of(caller.token(), request, catalog, clock, deadline),
-                update ->
-                    UnfinishedLoads.giveUp(
-                        update,
-                        new DeliveryTransitions(router.rpc(), clock, caller, update, 0),
-                        request.getId())));
+            new PartnerForgetting(rpc, catalog, clock, caller).forget(request, deadline));
     api.serve(
         SyncSourceGrpc.getCutChunksMethod(),
         Caller.Role.READER,

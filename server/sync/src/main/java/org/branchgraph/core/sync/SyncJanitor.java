@@ -16,6 +16,7 @@ import org.branchgraph.core.sync.lineage.Copies;
 import org.branchgraph.core.sync.lineage.KeptBases;
 import org.branchgraph.core.sync.receive.Arrival;
 import org.branchgraph.core.sync.receive.DeliveryTransitions;
+import org.branchgraph.core.sync.receive.UnfinishedLoads;
 import org.branchgraph.core.sync.send.ShardMarker;
 
 /**
@@ -54,11 +55,10 @@ public final class SyncJanitor {
           DeliveryTransitions transitions =
               new DeliveryTransitions(router.rpc(), clock, Caller.SYSTEM, update, 0);
           long abandoned = Ages.at(update.unguarded(), now).ago(DELIVERY_KEPT);
-          for (Arrival arrival : Arrival.under(update.unguarded(), "")) {
-            if (arrival.delivery().getOpenedAt() < abandoned) {
-              transitions.drop(arrival);
-            }
-          }
+          Arrival.under(update.unguarded(), "").stream()
+              .filter(arrival -> arrival.delivery().getOpenedAt() < abandoned)
+              .limit(UnfinishedLoads.RUNS_PER_UPDATE)
+              .forEach(transitions::drop);
           sweepCopies(update, now);
           new Freeze(catalog, clock, router).end(update, now - FREEZE_KEPT);
         });

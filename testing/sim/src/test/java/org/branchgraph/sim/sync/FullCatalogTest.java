@@ -18,6 +18,9 @@ import org.branchgraph.api.ForkRequest;
 import org.branchgraph.api.LabelSet;
 import org.branchgraph.api.Rule;
 import org.branchgraph.api.SetLabelsRequest;
+import org.branchgraph.core.catalog.CatalogTable;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.junit.jupiter.api.Test;
@@ -135,6 +138,28 @@ class FullCatalogTest {
           pair.sync(0, "*");
 
           pair.assertMirrored("main", "s0", "s49");
+        });
+  }
+
+  @Test
+  void morePinsThanOneUpdateRemovesAreAllForgotten() {
+    Seeds.run(
+        1,
+        world -> {
+          Site site = new Site(world, SPEC);
+          fork(site, "s", 1000, Map.of());
+          Pump pump = new Pump(site.client.remote(), site.workers);
+          for (int plan = 0; plan < 11; plan++) {
+            pump.planBackup(List.of("*"), 0);
+          }
+          CatalogView before = site.cluster.node(0).gateway().catalog().view();
+
+          site.forgetPartners();
+
+          CatalogView after = site.cluster.node(0).gateway().catalog().view();
+          assertThat(before.keys(CatalogTable.PINS)).hasSizeGreaterThan(11_000);
+          assertThat(after.keys(CatalogTable.PINS)).isEmpty();
+          assertThat(after.version() - before.version()).isGreaterThanOrEqualTo(3);
         });
   }
 

@@ -3,6 +3,7 @@ package org.branchgraph.core.sync.backup;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.HexFormat;
+import java.util.List;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
@@ -48,7 +49,7 @@ public final class BackupLog {
     if (update.get(TABLE, key(stamp)) != null) {
       throw UNAVAILABLE.because("another backup has just taken the same stamp; try again");
     }
-    update.unguarded().keys(TABLE).reversed().stream()
+    List.copyOf(update.unguarded().keys(TABLE)).reversed().stream()
         .skip((update.isShortOfRoom() ? BACKUPS_KEPT_MIN : BACKUPS_KEPT) - 1)
         .filter(old -> !old.equals(key(since)))
         .forEach(old -> update.remove(TABLE, old));

@@ -1,6 +1,7 @@
 package org.branchgraph.core.sync.lineage;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import java.util.Comparator;
@@ -56,6 +57,9 @@ public final class SyncPins {
 
   /** So that a command that fails again and again cannot fill the catalog. */
   private static final int PLANS_RUNNING_MAX = 32;
+
+  /** An update takes over a KiB of every member's heap for each row that it changes. */
+  private static final int RELEASED_AT_ONCE = 5000;
 
   private final Catalog.Update update;
   private final Caller caller;
@@ -129,14 +133,22 @@ public final class SyncPins {
     return partners;
   }
 
-  /** Returns how many pins went. */
+  /** Returns how many pins go. If they are many, {@link #releaseRest} must remove the others. */
   public static int releaseAll(ClientChange change, Catalog.Update update, String partner) {
     int count = byPartner(update.unguarded()).getOrDefault(partner, Map.of()).size();
     Map<Integer, Long> lastSent = new TreeMap<>();
     for (CatalogTable<Pin> table : List.of(CatalogTable.PINS, Pins.ABROAD)) {
       Map<String, Pin> pins = byPartner(update.unguarded(), table).getOrDefault(partner, Map.of());
-      pins.keySet().forEach(key -> change.requireUnchanged(update, table, key));
-      pins.keySet().forEach(key -> update.remove(table, key));
+      for (String key : Iterables.limit(pins.keySet(), RELEASED_AT_ONCE)) {
+        change.requireUnchanged(update, table, key);
+        update.remove(table, key);
+      }
+      for (String key : Iterables.skip(pins.keySet(), RELEASED_AT_ONCE)) {
+        // A guard for each would make the update as large as their removal.
+        if (change.begunIn() != 0 && update.unguarded().versionOf(table, key) > change.begunIn()) {
+          change.requireUnchanged(update, table, key);
+        }
+      }
       Maps.filterKeys(pins, Pins::isForPartner)
           .values()
           .forEach(pin -> lastSent.merge(pin.getBranch(), pin.getStamp(), Math::max));
@@ -148,6 +160,26 @@ public final class SyncPins {
           }
         });
     return count;
+  }
+
+  /** Removes some pins that the partner had in that version. False if none was left. */
+  public static boolean releaseRest(Catalog.Update update, String partner, long version) {
+    CatalogView catalog = update.unguarded();
+    boolean found = false;
+    for (CatalogTable<Pin> table : List.of(CatalogTable.PINS, Pins.ABROAD)) {
+      List<String> keys =
+          catalog.keys(table).stream()
+              .filter(
+                  key ->
+                      partner.equals(Pins.partnerOf(key))
+                          && catalog.versionOf(table, key) <= version)
+              .limit(RELEASED_AT_ONCE)
+              .filter(key -> update.get(table, key) != null)
+              .toList();
+      keys.forEach(key -> update.remove(table, key));
+      found |= !keys.isEmpty();
+    }
+    return found;
   }
 
   public void pin(Run run, long begunAt) {

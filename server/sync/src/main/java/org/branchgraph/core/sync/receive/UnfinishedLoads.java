@@ -3,6 +3,7 @@ package org.branchgraph.core.sync.receive;
 import com.google.common.collect.Multimaps;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.branchgraph.api.Origins;
 import org.branchgraph.api.PartnerList;
 import org.branchgraph.core.catalog.Branch;
@@ -18,6 +19,9 @@ import org.branchgraph.core.sync.lineage.Copies;
  */
 public final class UnfinishedLoads {
   private static final String PREFIX = "incoming.";
+
+  /** Each changes several rows, and a heap has no room for an update of the whole catalog. */
+  public static final int RUNS_PER_UPDATE = 2000;
 
   private UnfinishedLoads() {}
 
@@ -41,24 +45,15 @@ public final class UnfinishedLoads {
 
   /**
    * Frees their space at once, but for what they wrote into a mirror that stays. Returns how many
-   * runs went.
+   * runs go. If they are many, {@link #giveUpRest} must drop the others.
    */
   public static int giveUp(Catalog.Update update, DeliveryTransitions transitions, String id) {
     CatalogView catalog = update.unguarded();
-    List<Arrival> arrivals =
-        Arrival.under(catalog, "").stream()
-            .filter(each -> idOf(each.delivery().getOrigin()).equals(id))
-            .toList();
+    List<Arrival> arrivals = arrivalsOf(catalog, id).toList();
     if (arrivals.isEmpty()) {
       return 0;
     }
-    for (Arrival arrival : arrivals) {
-      transitions.drop(arrival);
-      if (update.branch(transitions.current(arrival).delivery().getSpool())
-          instanceof Branch spool) {
-        Purges.purge(update, spool);
-      }
-    }
+    dropSome(update, transitions, arrivals.stream());
     for (Map.Entry<String, Copy> row : catalog.rows(Copies.TABLE, "").entrySet()) {
       String origin = row.getValue().getOrigin();
       if (idOf(origin).equals(id)
@@ -68,6 +63,35 @@ public final class UnfinishedLoads {
       }
     }
     return arrivals.size();
+  }
+
+  /** Drops some runs that are as they were in that version. False if none was left. */
+  public static boolean giveUpRest(
+      Catalog.Update update, DeliveryTransitions transitions, String id, long version) {
+    CatalogView catalog = update.unguarded();
+    return dropSome(
+        update,
+        transitions,
+        arrivalsOf(catalog, id)
+            .filter(each -> catalog.versionOf(Arrival.DELIVERIES, each.key()) <= version));
+  }
+
+  private static Stream<Arrival> arrivalsOf(CatalogView catalog, String id) {
+    return Arrival.under(catalog, "").stream()
+        .filter(each -> idOf(each.delivery().getOrigin()).equals(id));
+  }
+
+  private static boolean dropSome(
+      Catalog.Update update, DeliveryTransitions transitions, Stream<Arrival> arrivals) {
+    List<Arrival> some = arrivals.limit(RUNS_PER_UPDATE).toList();
+    for (Arrival arrival : some) {
+      transitions.drop(arrival);
+      if (update.branch(transitions.current(arrival).delivery().getSpool())
+          instanceof Branch spool) {
+        Purges.purge(update, spool);
+      }
+    }
+    return !some.isEmpty();
   }
 
   private static String idOf(String origin) {

@@ -3,6 +3,7 @@ package org.branchgraph.core.sync.send;
 import java.util.List;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchLabels;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.MergeRules;
 
@@ -14,7 +15,15 @@ final class PlanWeight {
   /** The plan has each name thrice, and is there as objects and as bytes. */
   private static final int ROW_COPIES = 6;
 
+  /** It is listed several times, and one in three is moved or removed. */
+  private static final int BYTES_PER_PIN = 400;
+
   private PlanWeight() {}
+
+  /** What ending a plan takes. */
+  static long ofRelease(CatalogView catalog) {
+    return (long) BYTES_PER_PIN * catalog.keys(CatalogTable.PINS).size();
+  }
 
   static long of(CatalogView catalog, List<Branch> branches) {
     long weight = 0;

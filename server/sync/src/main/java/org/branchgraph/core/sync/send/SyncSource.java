@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.branchgraph.api.CutChunk;
@@ -34,10 +33,8 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.PlanPins;
-import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.catalog.RecordedSweeps;
 import org.branchgraph.core.catalog.Resumption;
 import org.branchgraph.core.catalog.Resumptions;
@@ -50,7 +47,6 @@ import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.compare.ViewDiff;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Span;
-import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
@@ -402,23 +398,8 @@ public final class SyncSource {
                 .releaseSuperseded(Runs.cluster(update), clock.now()));
   }
 
-  /** Also counts what the function removes in the same update. */
-  public Released forget(String partner, ClientChange change, ToIntFunction<Catalog.Update> more) {
-    Receipt receipt =
-        change.make(
-            update -> {
-              int pins = SyncPins.releaseAll(change, update, partner) + more.applyAsInt(update);
-              SyncedGoals.forget(update, partner);
-              CatalogScalar.PARTNERS_FORGOTTEN.set(
-                  update, CatalogScalar.PARTNERS_FORGOTTEN.in(update) + 1);
-              return Receipt.newBuilder()
-                  .setReply(Released.newBuilder().setPins(pins).build().toByteString());
-            });
-    return Protos.parse(Released.parser(), receipt.getReply());
-  }
-
   private Released release(Deadline deadline, Function<Catalog.Update, Integer> pins) {
-    catalog.refresh(deadline);
+    deadline.account().reserve(PlanWeight.ofRelease(catalog.refresh(deadline)), deadline);
     return Released.newBuilder().setPins(Retries.update(catalog, deadline, pins)).build();
   }
 
