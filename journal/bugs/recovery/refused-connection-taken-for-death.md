@@ -6,7 +6,7 @@
 
 **Cause.** A revival waits out the lost nodes' [leases](../../design/commit-lease.md), but skipped a node whose address refused a connection. A firewall sends the same packet as a machine without a process.
 
-**Fix.** A refusal no longer counts. A node is out when its lease has run out, when the operator says that it is off, or when the reviving node can bind its address. The last is a proof and no guess: a node listens on the very address by which it is known, also while paused, and the kernel that refuses the second bind is the reviver's own. It keeps drills on a local cluster quick.
+**Fix.** A refusal no longer counts. A node is out when its lease has run out, when the operator says that it is off (`--switched-off`), or when the reviving node can bind its address. The last is a proof and no guess: a node listens on the very address by which it is known, also while paused, and the kernel that refuses the second bind is the reviver's own. It keeps drills on a local cluster quick.
 
 | Also considered | Why not |
 | --- | --- |
@@ -17,6 +17,6 @@
 
 A refusal still shortens the time until an absent node is [given up](../../design/dead-nodes.md), since a fence makes that safe at any time.
 
-**Cost.** On several machines, `revive` now waits up to ten minutes also for processes that were killed. The proof is wrong if a node's address belongs to the reviver's machine while the node runs elsewhere, behind a translation of addresses.
+**Cost.** On several machines, `revive` now waits up to ten minutes also for processes that were killed, unless it is given that option. The proof is wrong if a node's address belongs to the reviver's machine while the node runs elsewhere, behind a translation of addresses.
 
 **Tests.** `CommitLeaseTest.aRefusedConnectionProvesNothing`, for which the simulated network learned to refuse, `TransportTest.onlyAFreeAddressOfThisMachineProvesANodeGone` and `AbsencesTest`.

@@ -208,16 +208,18 @@ class RevivalList(_message.Message):
     def __init__(self, revivals: _Optional[_Iterable[_Union[Revival, _Mapping]]] = ..., quarantined: _Optional[_Iterable[_Union[QuarantinedBranch, _Mapping]]] = ..., wait_millis: _Optional[int] = ...) -> None: ...
 
 class ReviveRequest(_message.Message):
-    __slots__ = ["accept_loss", "given_up", "lost", "spared"]
+    __slots__ = ["accept_loss", "given_up", "lost", "spared", "switched_off"]
     ACCEPT_LOSS_FIELD_NUMBER: _ClassVar[int]
     GIVEN_UP_FIELD_NUMBER: _ClassVar[int]
     LOST_FIELD_NUMBER: _ClassVar[int]
     SPARED_FIELD_NUMBER: _ClassVar[int]
+    SWITCHED_OFF_FIELD_NUMBER: _ClassVar[int]
     accept_loss: bool
     given_up: _containers.RepeatedScalarFieldContainer[int]
     lost: _containers.RepeatedScalarFieldContainer[str]
     spared: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, lost: _Optional[_Iterable[str]] = ..., accept_loss: bool = ..., spared: _Optional[_Iterable[int]] = ..., given_up: _Optional[_Iterable[int]] = ...) -> None: ...
+    switched_off: bool
+    def __init__(self, lost: _Optional[_Iterable[str]] = ..., accept_loss: bool = ..., spared: _Optional[_Iterable[int]] = ..., given_up: _Optional[_Iterable[int]] = ..., switched_off: bool = ...) -> None: ...
 
 class ShardStatus(_message.Message):
     __slots__ = ["behind", "bytes", "change", "commits_per_second", "healthy", "id", "lag_millis", "leader", "reads_per_second", "replicas", "to"]

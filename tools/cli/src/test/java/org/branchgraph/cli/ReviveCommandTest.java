@@ -48,6 +48,23 @@ class ReviveCommandTest {
     assertThat(command.exitCode()).isOne();
   }
 
+  @Test
+  void passesOnTheWordThatTheNodesAreOff() {
+    ReviveCommand command = new ReviveCommand();
+    new CommandLine(command)
+        .setOut(new PrintWriter(Writer.nullWriter()))
+        .parseArgs("node-1", "--accept-loss", "--switched-off");
+    List<ReviveRequest> sent = new ArrayList<>();
+
+    command.run(
+        request -> {
+          sent.add(request);
+          return list(revived(1, 10));
+        });
+
+    assertThat(sent).hasSize(2).allMatch(ReviveRequest::getSwitchedOff);
+  }
+
   private static Revival revived(int shard, long kept) {
     return Revival.newBuilder().setShard(shard).setSurvivor("node-0").setKeptStamp(kept).build();
   }

@@ -1,5 +1,7 @@
 package org.branchgraph.sim.control;
 
+import org.branchgraph.api.ReviveRequest;
+import org.branchgraph.api.ClusterGrpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.branchgraph.sim.client.ClientError.codeOf;
@@ -176,6 +178,27 @@ class CommitLeaseTest {
 
           assertThat(scene.admin().reviveIfDue(scene.apart).getQuarantinedList()).isEmpty();
           scene.writeApart();
+        });
+  }
+
+  @Test
+  void theOperatorsWordThatNodesAreOffEndsTheWait() {
+    Seeds.run(
+        1,
+        world -> {
+          Scene scene = Scene.in(world);
+          world.network().putFirewallsBetweenMachines();
+          scene.apart.forEach(SimNode::crash);
+          world.sleep(5000);
+          assertThat(scene.admin().plan(scene.apart).getWaitMillis()).isGreaterThan(9 * MINUTE);
+
+          ReviveRequest.Builder request =
+              ReviveRequest.newBuilder().setAcceptLoss(true).setSwitchedOff(true);
+          scene.apart.forEach(node -> request.addLost(node.name()));
+          RevivalList reply =
+              scene.admin().client().call(ClusterGrpc.getReviveShardsMethod(), request.build());
+
+          assertThat(reply.getQuarantinedList()).isNotEmpty();
         });
   }
 

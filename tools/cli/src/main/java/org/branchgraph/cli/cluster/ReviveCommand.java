@@ -39,7 +39,8 @@ public final class ReviveCommand extends ClientCommand {
   private static final int BRANCHES_NAMED_MAX = 8;
   private static final Duration WAIT_STEP = Duration.ofSeconds(10);
   private static final String WAIT =
-      "A lost node may only be cut off. The revival waits until it can take no more commits: %s s.";
+      "A lost node may only be cut off. The revival waits until it can take no more commits: %s s."
+          + " If you have switched them all off, add --switched-off.";
   private static final String WARNING =
       """
       Acknowledged commits may be lost. The branches named will be quarantined until you accept what is left of them.
@@ -64,6 +65,13 @@ public final class ReviveCommand extends ClientCommand {
 
   @Option(names = "--accept-loss", description = "Give up what only those nodes had.")
   private boolean acceptLoss;
+
+  @Option(
+      names = "--switched-off",
+      description =
+          "You have made sure that none of those nodes runs, so do not wait for their leases."
+              + " One that is only cut off would acknowledge commits that are then lost.")
+  private boolean switchedOff;
 
   @Option(
       names = "--accept-branch",
@@ -133,7 +141,7 @@ public final class ReviveCommand extends ClientCommand {
 
   public void run(Function<ReviveRequest, RevivalList> node) {
     ReviveRequest.Builder request =
-        ReviveRequest.newBuilder().addAllLost(lost).addAllGivenUp(givenUp);
+        ReviveRequest.newBuilder().addAllLost(lost).addAllGivenUp(givenUp).setSwitchedOff(switchedOff);
     RevivalList report = node.apply(request.build());
     if (report.getRevivalsCount() == 0) {
       throw new Failure("no shard has lost its majority with these nodes; see `status`");

@@ -178,7 +178,7 @@ public final class UnsafeRecovery {
       leases.stop(lostHosts, deadline);
     }
     CatalogView stops = catalog.view();
-    long waitMillis = leases.millisLeft(stops, lostHosts);
+    long waitMillis = request.getSwitchedOff() ? 0 : leases.millisLeft(stops, lostHosts);
     if (acts && waitMillis == 0) {
       RevivalRecord record = RevivalLog.newRecord(lane.random()).build();
       catalog.change(
@@ -272,7 +272,7 @@ public final class UnsafeRecovery {
     List<String> catalogHosts =
         GroupChanges.hosts(view, PlacedGroups.require(view, CatalogMachine.GROUP));
     long waitMillis =
-        leases.millisLeftWithoutCatalog(
+        request.getSwitchedOff() ? 0 : leases.millisLeftWithoutCatalog(
             leaseHolders(order, shards),
             catalogHosts.stream().filter(casualties.lost()::contains).toList(),
             catalogHosts.size());
