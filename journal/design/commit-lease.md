@@ -25,6 +25,11 @@ The lease [also ends strong reads and fresh weak ones](../bugs/recovery/lost-nod
 
 **What remains.** A cut-off majority of the catalog renews its own leases. If the catalog is lost too, a process that starts and hears all its peers in the moment between the look at its address and the revival still gets its former lease. A machine whose clocks both stand still counts only the time that it ran.
 
+## The seeded test
+
+`AbsencesTest` pauses, cuts off or kills nodes for 1 to 1,000 s, while an operator purges a fork, retires them and revives their shards. It checks each of their reads against what had been acknowledged at its stated age, and each commit against what is left.
+To see whether it bites, I took fixes out. Without the check of reads, 2 of 24 seeds failed. With a refusal taken for proof, 3 of 30 did. It did not catch the purged fork's bug in those seeds, which needs a node that has the fork's shard and lacks the parent's; `DeadNodeTest` stages that.
+
 ## Tokens do not expire by default
 
 A node that is cut off still serves a revoked token's reads, and expiry was proposed as the bound on that. A lifetime short enough to matter in a cut, which lasts minutes or hours, needs clients that renew tokens, and no released one does. One of months would bound nothing of interest, and would stop every program of 0.4.1 on a day that nobody chose, the only admin's too.

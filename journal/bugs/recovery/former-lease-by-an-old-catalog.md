@@ -16,4 +16,4 @@ I did not flush the copy with each change. That would cost every node a flush fo
 
 **Cost.** A node that the catalog had marked absent before it was lost gets no former lease. Until the upgrade to 0.7.0 is finished, the voters are only pinged.
 
-**Tests.** `CommitLeaseTest.aRestartAsksTheVotersInItsLogsAndNotThoseInItsCopyOfTheCatalog` and `aPeerThatKnowsOfTheRevivalGivesNoLease`. No test stages the lagging log.
+**Tests.** `CommitLeaseTest.aRestartAsksTheVotersInItsLogsAndNotThoseInItsCopyOfTheCatalog` and `aRestartTakesUpNoLeaseThatTheCatalogIsKnownToHaveStopped`. The first version of the second passed without the fix: a node that reaches the survivor soon hears of the revival and drops its replica, so its commit went to the right leader. It then had no voters to ask, and took up its lease, so it now looks at its own copy too. No test stages the lagging log, or the moment before a node hears.

@@ -66,6 +66,8 @@ final class PeerConsent {
       }
       due.removeAll(asked);
     }
+    // A node that has heard of a revival has dropped the replicas whose voters would refuse.
+    requireNotStopped(catalog.view(), former);
   }
 
   private Promise<FellowVoters> ask(String node, FormerLease former) {
@@ -79,10 +81,14 @@ final class PeerConsent {
         catalog.isInReach()
             ? catalog.refreshIfReachable(lane.deadline(REFRESH_MILLIS))
             : catalog.view();
+    requireNotStopped(view, former);
+    return FellowVoters.newBuilder().addAllNodes(votersBeside(former.getNode())).build();
+  }
+
+  private static void requireNotStopped(CatalogView view, FormerLease former) {
     if (LeaseStops.hasStopped(view, former.getNode(), former.getBegan())) {
       throw UNAVAILABLE.because("the catalog has stopped the lease of " + former.getNode());
     }
-    return FellowVoters.newBuilder().addAllNodes(votersBeside(former.getNode())).build();
   }
 
   /** The others, of those shards here in which that node votes. */

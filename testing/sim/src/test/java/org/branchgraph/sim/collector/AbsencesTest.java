@@ -43,7 +43,7 @@ class AbsencesTest {
 
   @Test
   void absentNodesAnswerRightlyOrNotAtAll() {
-    Scene.play(4, SPEC, scene -> new Play(scene).run());
+    Scene.play(8, SPEC, scene -> new Play(scene).run());
   }
 
   private enum Fault {
@@ -105,18 +105,21 @@ class AbsencesTest {
       Promise<Done> operator = world.start(this::operate);
       stayAway();
       isOver = true;
+      List<Runnable> feeds =
+          world.chance(0.5) ? away.stream().map(cluster::starveOfCatalog).toList() : List.of();
       Promise<Done> asked = world.start(this::ask);
       onRing.put("ring", "T", Map.of(), ByteString.EMPTY);
       onRing.link("root", "to", "ring");
       boolean linked = codeOf(onRing::commit) == null;
       Promise.awaitAll(List.of(operator, asked));
+      feeds.forEach(Runnable::run);
 
       world.sleep(20_000);
       checkWhatIsLeft(linked);
     }
 
     void stayAway() {
-      Fault fault = world.pick(List.of(Fault.values()));
+      Fault fault = world.chance(0.3) ? Fault.CUT : world.pick(List.of(Fault.values()));
       // The longest outlast a lease, and must not be rare.
       long millis =
           world.chance(0.3)

@@ -1,5 +1,15 @@
 package org.branchgraph.sim.control;
 
+import org.branchgraph.core.cluster.hosting.Mover;
+import org.branchgraph.core.cluster.Willingness;
+import org.branchgraph.core.net.Exchange;
+import org.branchgraph.core.net.Rpc;
+import com.google.protobuf.Empty;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.sim.world.SimNetwork;
+import org.branchgraph.sim.world.Frames;
 import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.api.ClusterGrpc;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -225,7 +235,7 @@ class CommitLeaseTest {
   }
 
   @Test
-  void aPeerThatKnowsOfTheRevivalGivesNoLease() {
+  void aRestartTakesUpNoLeaseThatTheCatalogIsKnownToHaveStopped() {
     Seeds.run(
         2,
         world -> {
@@ -237,12 +247,16 @@ class CommitLeaseTest {
 
           scene.apart.forEach(scene.cluster::starveOfCatalog);
           scene.apart.forEach(SimNode::start);
-          world.sleep(30_000);
-          ErrorCode refusal = codeOf(scene::writeApart);
+          world.sleep(MINUTE);
 
-          SimBranch main = scene.cluster.client(scene.cluster.leaderOf(0)).branch("main");
-          long n = main.read(tx -> tx.number(scene.id, "n"));
-          assertThat(refusal != null || n == 2).as("refused, or kept").isTrue();
+          // A commit would not show it, since the gateway may find the revived leader.
+          Rpc rpc = scene.apart.getFirst().gateway().rpc();
+          Supplier<Willingness> ask =
+              () ->
+                  rpc.call(rpc.self(), Exchange.CONTROL_SLOT, Mover.WILL_LEAD, Empty.getDefaultInstance(), rpc.lane().deadline(1000)).await();
+          assertThat(world.lane().on(rpc.lane(), ask).await().getWarming())
+              .as("unwilling to lead, for lack of a lease")
+              .isTrue();
         });
   }
 
