@@ -1,28 +1,24 @@
 package org.branchgraph.sim.control;
 
-import org.branchgraph.core.cluster.hosting.Mover;
-import org.branchgraph.core.cluster.Willingness;
-import org.branchgraph.core.net.Exchange;
-import org.branchgraph.core.net.Rpc;
-import com.google.protobuf.Empty;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.branchgraph.core.shard.ShardCalls;
-import org.branchgraph.sim.world.SimNetwork;
-import org.branchgraph.sim.world.Frames;
-import org.branchgraph.api.ReviveRequest;
-import org.branchgraph.api.ClusterGrpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.branchgraph.sim.client.ClientError.codeOf;
 
+import com.google.protobuf.Empty;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
+import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.RevivalList;
+import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.api.ShardStatus;
+import org.branchgraph.core.cluster.Willingness;
+import org.branchgraph.core.cluster.hosting.Mover;
+import org.branchgraph.core.net.Exchange;
+import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
@@ -253,7 +249,13 @@ class CommitLeaseTest {
           Rpc rpc = scene.apart.getFirst().gateway().rpc();
           Supplier<Willingness> ask =
               () ->
-                  rpc.call(rpc.self(), Exchange.CONTROL_SLOT, Mover.WILL_LEAD, Empty.getDefaultInstance(), rpc.lane().deadline(1000)).await();
+                  rpc.call(
+                          rpc.self(),
+                          Exchange.CONTROL_SLOT,
+                          Mover.WILL_LEAD,
+                          Empty.getDefaultInstance(),
+                          rpc.lane().deadline(1000))
+                      .await();
           assertThat(world.lane().on(rpc.lane(), ask).await().getWarming())
               .as("unwilling to lead, for lack of a lease")
               .isTrue();
