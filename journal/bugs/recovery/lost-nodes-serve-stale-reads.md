@@ -18,6 +18,6 @@ A process that has had no lease serves what its log had at the start. I first me
 
 **Cost.** Without the catalog, strong reads now stop after ten minutes as commits do, and weak reads then report a growing age although nothing is committed. A read compares one more stamp, and a strong read looks at two clocks. That was not timed.
 
-**What remains.** A lost node that is restarted a second time behind the same cut finds in its log the stamps that it closed without a lease. It serves weak reads up to its last stop, so their age is too low, though it grows from there. Its strong reads are refused.
+**What remains.** A lost node that is restarted behind the same cut finds in its log the stamps that it had closed without a lease. It serves weak reads up to its last stop, so their age is too low, though it grows from there. Its strong reads are refused. `CommitLeaseTest.lostNodesThatRestartBehindTheCutStillGiveTheTrueAge` is marked for that.
 
 **Tests.** `CommitLeaseTest.aRevivalWaitsUntilNodesThatAreCutOffAcknowledgeNothing`, the test of a restart beside it, and `AbsencesTest`.

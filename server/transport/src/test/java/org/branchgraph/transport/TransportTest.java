@@ -1,5 +1,6 @@
 package org.branchgraph.transport;
 
+import org.branchgraph.testing.KnownIssue;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -297,6 +298,28 @@ class TransportTest {
       }
 
       assertThat(a.transport.network().reaches(address)).isTrue();
+    }
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a kernel whose queue is full drops a dial, just as a cut does",
+      failsWith = "in reach of a peer that is only frozen")
+  void itIsNotTakenForCutOffAtAll() throws Exception {
+    Peer a = start("one", freeAddress("127.0.0.1"));
+    InetAddress host = InetAddress.getLoopbackAddress();
+    try (var frozen = new ServerSocket(0, 1, host);
+        var first = new Socket(host, frozen.getLocalPort());
+        var second = new Socket(host, frozen.getLocalPort())) {
+      assertThat(List.of(first, second)).allMatch(Socket::isConnected);
+      String address = host.getHostAddress() + ":" + frozen.getLocalPort();
+      for (int dials = 0; dials < 10; dials++) {
+        a.send(address, (byte) 1);
+        a.losses.take();
+        assertThat(a.transport.network().reaches(address))
+            .as("in reach of a peer that is only frozen")
+            .isTrue();
+      }
     }
   }
 

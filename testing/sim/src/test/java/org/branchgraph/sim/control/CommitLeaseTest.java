@@ -1,5 +1,6 @@
 package org.branchgraph.sim.control;
 
+import org.branchgraph.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.branchgraph.sim.client.ClientError.codeOf;
@@ -259,6 +260,33 @@ class CommitLeaseTest {
           assertThat(world.lane().on(rpc.lane(), ask).await().getWarming())
               .as("unwilling to lead, for lack of a lease")
               .isTrue();
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a log does not say which of its stamps were closed without a lease",
+      failsWith = "the age of what lacks that commit")
+  void lostNodesThatRestartBehindTheCutStillGiveTheTrueAge() {
+    Seeds.run(
+        1,
+        world -> {
+          Scene scene = Scene.in(world);
+          scene.cut();
+          scene.admin().reviveAndAccept(scene.apart);
+          scene.write(scene.cluster.leaderOf(0));
+          world.sleep(3 * MINUTE);
+          for (SimNode node : scene.apart) {
+            node.crash();
+            node.start();
+            world.sleep(10_000);
+          }
+
+          SimTransaction weak = scene.cluster.client(scene.apart.getFirst()).branch("main").weak();
+          assertThat(weak.number(scene.id, "n")).isEqualTo(2);
+          assertThat(weak.snapshotAgeMillis())
+              .as("the age of what lacks that commit")
+              .isGreaterThan(3 * MINUTE);
         });
   }
 
