@@ -272,10 +272,12 @@ public final class UnsafeRecovery {
     List<String> catalogHosts =
         GroupChanges.hosts(view, PlacedGroups.require(view, CatalogMachine.GROUP));
     long waitMillis =
-        request.getSwitchedOff() ? 0 : leases.millisLeftWithoutCatalog(
-            leaseHolders(order, shards),
-            catalogHosts.stream().filter(casualties.lost()::contains).toList(),
-            catalogHosts.size());
+        request.getSwitchedOff()
+            ? 0
+            : leases.millisLeftWithoutCatalog(
+                leaseHolders(order, shards),
+                catalogHosts.stream().filter(casualties.lost()::contains).toList(),
+                catalogHosts.size());
     if (request.getAcceptLoss() && waitMillis == 0) {
       apply(newest, founder, shards, lostMajority, replicas, deadline);
       lostNodes.release(givenUp, census.answers());
