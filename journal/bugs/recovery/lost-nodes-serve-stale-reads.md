@@ -18,6 +18,8 @@ A process that has had no lease serves what its log had at the start. I first me
 
 **Cost.** Without the catalog, strong reads now stop after ten minutes as commits do, and weak reads then report a growing age although nothing is committed. A read compares one more stamp, and a strong read looks at two clocks. That was not timed.
 
-**What remains.** A lost node that is restarted behind the same cut finds in its log the stamps that it had closed without a lease. It serves weak reads up to its last stop, so their age is too low, though it grows from there. Its strong reads are refused. `CommitLeaseTest.lostNodesThatRestartBehindTheCutStillGiveTheTrueAge` is marked for that.
+**A gap in that fix.** A lost node that was restarted behind the same cut found in its log the stamps that it had closed without a lease, and gave too low an age. So a node now stores the end of a lease that has run out, with a flush, and clears it with the next lease. `lostNodesThatRestartBehindTheCutStillGiveTheTrueAge` failed before.
+
+**What remains.** A node that was off for the revival, and then starts twice behind a cut, has no such end. Its weak reads lack the revived side's commits, and give an age that counts only from its last stop. Its strong reads are refused. `soDoOnesThatWereOffForTheRevivalAndStartTwice` is marked as expected to fail.
 
 **Tests.** `CommitLeaseTest.aRevivalWaitsUntilNodesThatAreCutOffAcknowledgeNothing`, the test of a restart beside it, and `AbsencesTest`.

@@ -19,4 +19,4 @@ A refusal still shortens the time until an absent node is [given up](../../desig
 
 **Cost.** On several machines, `revive` now waits up to ten minutes also for processes that were killed, unless it is given that option. The proof is wrong if a node's address belongs to the reviver's machine while the node runs elsewhere, behind a translation of addresses.
 
-**Tests.** `CommitLeaseTest.aRefusedConnectionProvesNothing`, for which the simulated network learned to refuse, `TransportTest.onlyAFreeAddressOfThisMachineProvesANodeGone` and `AbsencesTest`.
+**Tests.** `CommitLeaseTest.aRefusedConnectionProvesNothing`, for which the simulated network learned to refuse, `SilentPeersTest.onlyAFreeAddressOfThisMachineProvesANodeGone` and `AbsencesTest`.

@@ -18,4 +18,4 @@ Other nodes cannot tell it either, since their reaching the peer is just what a 
 
 **Cost.** Dials that overlap take the time of two handshakes. A node has 15 more descriptors.
 
-**Tests.** `TransportTest.aFrozenPeerStaysInReachThoughThereAreMoreDialsThanItsAcceptQueueHolds` and `aFrozenPeerStillAcceptsADialAfterFourTimesAsManyAsOneQueueHolds`. `aPeerWhoseAcceptQueueOthersHaveFilledIsCutOffUntilThatHasRoom` checks that such a cut ends by itself. A port that drops dials is a partition to all who dial it, so that is the stated behaviour. `itIsNotTakenForCutOffAtAll` demands the opposite, and is marked as expected to fail.
+**Tests.** `TransportTest.aFrozenPeerStaysInReachThoughThereAreMoreDialsThanItsAcceptQueueHolds` and `aFrozenPeerStillAcceptsADialAfterFourTimesAsManyAsOneQueueHolds`. `SilentPeersTest.aPeerWhoseAcceptQueueOthersHaveFilledIsCutOffUntilThatHasRoom` checks that such a cut ends by itself. A port that drops dials is a partition to all who dial it, so that is the stated behaviour. `itIsNotTakenForCutOffAtAll` demands the opposite, and is marked as expected to fail.

@@ -72,19 +72,6 @@ class TransportTest {
   }
 
   @Test
-  void onlyAFreeAddressOfThisMachineProvesANodeGone() throws Exception {
-    Peer asker = start("one", freeAddress("127.0.0.1"));
-    Peer other = start("one", freeAddress("127.0.0.2"));
-    CountDownLatch gone = new CountDownLatch(1);
-
-    asker.transport.network().proveGone(other.address(), gone::countDown);
-    assertThat(gone.await(1, SECONDS)).as("a node that listens").isFalse();
-
-    asker.transport.network().proveGone(freeAddress("127.0.0.3"), gone::countDown);
-    gone.await();
-  }
-
-  @Test
   void framesOfAnySizeArriveInOrderAndAreAnswered() throws Exception {
     Peer a = startPatient();
     Peer b = startPatient();
@@ -274,53 +261,6 @@ class TransportTest {
     assertThatThrownBy(
             () -> new Transport(first.address(), Certificates.load(issue("one")), first.loops))
         .hasMessageContaining("cannot listen");
-  }
-
-  @Test
-  void aPeerWhoseAcceptQueueOthersHaveFilledIsCutOffUntilThatHasRoom() throws Exception {
-    Peer a = start("one", freeAddress("127.0.0.1"));
-    InetAddress host = InetAddress.getLoopbackAddress();
-    try (var frozen = new ServerSocket(0, 1, host);
-        var first = new Socket(host, frozen.getLocalPort());
-        var second = new Socket(host, frozen.getLocalPort())) {
-      assertThat(List.of(first, second)).allMatch(Socket::isConnected);
-      String address = host.getHostAddress() + ":" + frozen.getLocalPort();
-      while (a.transport.network().reaches(address)) {
-        a.send(address, (byte) 1);
-        a.losses.take();
-      }
-
-      frozen.accept().close();
-      frozen.accept().close();
-      for (int tries = 0; tries < 20 && !a.transport.network().reaches(address); tries++) {
-        a.send(address, (byte) 1);
-        a.losses.take();
-      }
-
-      assertThat(a.transport.network().reaches(address)).isTrue();
-    }
-  }
-
-  @Test
-  @KnownIssue(
-      cause = "a kernel whose queue is full drops a dial, just as a cut does",
-      failsWith = "in reach of a peer that is only frozen")
-  void itIsNotTakenForCutOffAtAll() throws Exception {
-    Peer a = start("one", freeAddress("127.0.0.1"));
-    InetAddress host = InetAddress.getLoopbackAddress();
-    try (var frozen = new ServerSocket(0, 1, host);
-        var first = new Socket(host, frozen.getLocalPort());
-        var second = new Socket(host, frozen.getLocalPort())) {
-      assertThat(List.of(first, second)).allMatch(Socket::isConnected);
-      String address = host.getHostAddress() + ":" + frozen.getLocalPort();
-      for (int dials = 0; dials < 10; dials++) {
-        a.send(address, (byte) 1);
-        a.losses.take();
-        assertThat(a.transport.network().reaches(address))
-            .as("in reach of a peer that is only frozen")
-            .isTrue();
-      }
-    }
   }
 
   @Test
@@ -565,6 +505,10 @@ class TransportTest {
   }
 
   private Path issue(String cluster) throws IOException {
+    return issue(folder, cluster);
+  }
+
+  static Path issue(Path folder, String cluster) throws IOException {
     Path authority = folder.resolve(cluster);
     if (!Files.exists(authority)) {
       Certificates.createAuthority(authority);
@@ -611,7 +555,7 @@ class TransportTest {
     return frame;
   }
 
-  private static String freeAddress(String host) throws IOException {
+  static String freeAddress(String host) throws IOException {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName(host))) {
       return HostAndPort.fromParts(host, socket.getLocalPort()).toString();
     }

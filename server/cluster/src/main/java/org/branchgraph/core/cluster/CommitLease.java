@@ -1,5 +1,7 @@
 package org.branchgraph.core.cluster;
 
+import org.branchgraph.core.store.Store;
+import org.branchgraph.core.cluster.hosting.Hosting;
 import static org.branchgraph.core.runtime.Done.DONE;
 import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 
@@ -41,11 +43,13 @@ public final class CommitLease implements Presence, NodeLease {
   private final Lane lane;
   private final PeerConsent peers;
   private final String self;
+  private final Store store;
   private final NodeState state;
   private final Catalog catalog;
   private final ClusterClock clock;
   private volatile @Nullable End end;
   private volatile long endStamp;
+  private volatile long lapse;
   private final AtomicLong returns = new AtomicLong();
 
   /** It outlasts a removal of the row whose answer is lost. */
@@ -57,7 +61,9 @@ public final class CommitLease implements Presence, NodeLease {
     lane = parts.rpc().lane();
     this.peers = peers;
     self = parts.rpc().self();
-    state = new NodeState(parts.store());
+    store = parts.store();
+    state = new NodeState(store);
+    lapse = state.leaseLapse();
     catalog = parts.catalog().on(lane);
     clock = parts.clock();
     parts.catalog().watch(List.of(LeaseStops.TABLE), this::renewIfGivenUp);
@@ -103,6 +109,11 @@ public final class CommitLease implements Presence, NodeLease {
   }
 
   @Override
+  public long lapse() {
+    return lapse;
+  }
+
+  @Override
   public long returns() {
     return returns.get();
   }
@@ -116,8 +127,22 @@ public final class CommitLease implements Presence, NodeLease {
     while (true) {
       boolean stamped = clock.isAgreed();
       boolean renewed = lane.start(this::renew).settle() == null;
+      if (renewed) {
+        storeLapse(0);
+      } else if (endStamp != 0 && !isHeld(lane.nanos())) {
+        storeLapse(endStamp);
+      }
       wanted = new Promise<>();
       wanted.endsBy(lane.deadline(renewed && stamped ? RENEWAL_MILLIS : RETRY_MILLIS));
+    }
+  }
+
+  /** The logs go on closing stamps, which the next process must not take for whole. */
+  private void storeLapse(long stamp) {
+    if (stamp != lapse) {
+      lapse = stamp;
+      state.setLeaseLapse(stamp);
+      lane.start(() -> Hosting.flush(lane, store));
     }
   }
 

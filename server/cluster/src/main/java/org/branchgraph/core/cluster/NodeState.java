@@ -22,6 +22,7 @@ public final class NodeState {
   private static final byte[] CHARTER = key('C');
   private static final byte[] TIME = key('T');
   private static final byte[] LEASE_START = key('L');
+  private static final byte[] LEASE_LAPSE = key('E');
   private static final byte[] REVIVAL_DOUBT = key('Q');
   private static final char TENANCIES = 'R';
   private static final char VACANCIES = 'V';
@@ -71,6 +72,15 @@ public final class NodeState {
 
   void setLeaseStart(long stamp) {
     put(LEASE_START, Longs.toByteArray(stamp));
+  }
+
+  /** The stamp at which a lease ran out, if none has followed; else 0. */
+  long leaseLapse() {
+    return number(LEASE_LAPSE);
+  }
+
+  void setLeaseLapse(long stamp) {
+    put(LEASE_LAPSE, Longs.toByteArray(stamp));
   }
 
   public RevivalDoubt revivalDoubt() {

@@ -74,12 +74,32 @@ class CommitLeaseTest {
       assertThat(weak.snapshotAgeMillis()).isGreaterThan(20_000);
     }
 
-    /** Returns the node that had it. */
-    SimNode moveThirdReplicaToTheCatalogsSide() {
-      SimNode third = Outages.offTheCatalog(cluster).getLast();
+    /** Beside them is the node from which the third replica has moved since their last flush. */
+    void reviveWhileOffAndStartInACut() {
+      SimNode former = Outages.offTheCatalog(cluster).getLast();
       cluster.nodes().forEach(node -> node.host().store().flush());
-      Checks.move(cluster, shard, third.name(), Outages.onTheCatalog(cluster).getFirst().name());
-      return third;
+      Checks.move(cluster, shard, former.name(), Outages.onTheCatalog(cluster).getFirst().name());
+      cluster.isolate(List.of(former));
+      apart.forEach(SimNode::crash);
+      cluster.world().sleep(5000);
+      admin().reviveAndAccept(apart);
+
+      cluster.world().network().heal();
+      cluster.isolate(List.of(former, apart.getFirst(), apart.getLast()));
+      apart.forEach(SimNode::start);
+    }
+
+    void restartApartAndAssertAge(long millisMin) {
+      for (SimNode node : apart) {
+        node.crash();
+        node.start();
+        cluster.world().sleep(10_000);
+      }
+      SimTransaction weak = cluster.client(apart.getFirst()).branch("main").weak();
+      assertThat(weak.number(id, "n")).isEqualTo(2);
+      assertThat(weak.snapshotAgeMillis())
+          .as("the age of what lacks that commit")
+          .isGreaterThan(millisMin);
     }
 
     Admin admin() {
@@ -216,15 +236,7 @@ class CommitLeaseTest {
         2,
         world -> {
           Scene scene = Scene.in(world);
-          SimNode former = scene.moveThirdReplicaToTheCatalogsSide();
-          scene.cluster.isolate(List.of(former));
-          scene.apart.forEach(SimNode::crash);
-          world.sleep(5000);
-          scene.admin().reviveAndAccept(scene.apart);
-
-          world.network().heal();
-          scene.cluster.isolate(List.of(former, scene.apart.getFirst(), scene.apart.getLast()));
-          scene.apart.forEach(SimNode::start);
+          scene.reviveWhileOffAndStartInACut();
           world.sleep(30_000);
           assertThatThrownBy(scene::writeApart).hasMessageContaining("has not heard the catalog");
           scene.assertApartServesNothingFresh();
@@ -264,9 +276,6 @@ class CommitLeaseTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "a log does not say which of its stamps were closed without a lease",
-      failsWith = "the age of what lacks that commit")
   void lostNodesThatRestartBehindTheCutStillGiveTheTrueAge() {
     Seeds.run(
         1,
@@ -276,17 +285,24 @@ class CommitLeaseTest {
           scene.admin().reviveAndAccept(scene.apart);
           scene.write(scene.cluster.leaderOf(0));
           world.sleep(3 * MINUTE);
-          for (SimNode node : scene.apart) {
-            node.crash();
-            node.start();
-            world.sleep(10_000);
-          }
+          scene.restartApartAndAssertAge(3 * MINUTE);
+        });
+  }
 
-          SimTransaction weak = scene.cluster.client(scene.apart.getFirst()).branch("main").weak();
-          assertThat(weak.number(scene.id, "n")).isEqualTo(2);
-          assertThat(weak.snapshotAgeMillis())
-              .as("the age of what lacks that commit")
-              .isGreaterThan(3 * MINUTE);
+  @Test
+  @KnownIssue(
+      cause = "a process that never had a lease does not store from when on it lacked one",
+      failsWith = "the age of what lacks that commit")
+  void soDoOnesThatWereOffForTheRevivalAndStartTwice() {
+    Seeds.run(
+        1,
+        world -> {
+          Scene scene = Scene.in(world);
+          scene.writeApart();
+          scene.reviveWhileOffAndStartInACut();
+          scene.write(scene.cluster.leaderOf(0));
+          world.sleep(MINUTE);
+          scene.restartApartAndAssertAge(MINUTE);
         });
   }
 

@@ -32,7 +32,8 @@ public final class LeaseCheck {
 
   /** The stamp itself, or the last one below it that no revival can have added to. */
   public long limit(long stamp) {
-    long covered = Math.max(lease.endStamp(), closedBeforeOpening);
+    long lapse = lease.lapse();
+    long covered = lapse != 0 ? lapse : Math.max(lease.endStamp(), closedBeforeOpening);
     return stamp <= covered || isHeld() ? stamp : covered;
   }
 

@@ -6,4 +6,7 @@ public interface NodeLease {
 
   /** The stamp at which this process's last lease ends; 0 if it has had none. */
   long endStamp();
+
+  /** As {@link #endStamp}, of any process, if that lease ran out and none has followed; else 0. */
+  long lapse();
 }
