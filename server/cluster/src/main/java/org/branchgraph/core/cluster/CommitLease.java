@@ -1,7 +1,5 @@
 package org.branchgraph.core.cluster;
 
-import org.branchgraph.core.store.Store;
-import org.branchgraph.core.cluster.hosting.Hosting;
 import static org.branchgraph.core.runtime.Done.DONE;
 import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 
@@ -10,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Presence;
+import org.branchgraph.core.cluster.hosting.Hosting;
 import org.branchgraph.core.cluster.recovery.LeaseStops;
 import org.branchgraph.core.cluster.time.ClusterClock;
 import org.branchgraph.core.runtime.Deadline;
@@ -19,6 +18,7 @@ import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.runtime.TimeLimits;
 import org.branchgraph.core.shard.read.NodeLease;
+import org.branchgraph.core.store.Store;
 import org.jspecify.annotations.Nullable;
 
 /**

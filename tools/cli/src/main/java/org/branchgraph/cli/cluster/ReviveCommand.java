@@ -141,7 +141,10 @@ public final class ReviveCommand extends ClientCommand {
 
   public void run(Function<ReviveRequest, RevivalList> node) {
     ReviveRequest.Builder request =
-        ReviveRequest.newBuilder().addAllLost(lost).addAllGivenUp(givenUp).setSwitchedOff(switchedOff);
+        ReviveRequest.newBuilder()
+            .addAllLost(lost)
+            .addAllGivenUp(givenUp)
+            .setSwitchedOff(switchedOff);
     RevivalList report = node.apply(request.build());
     if (report.getRevivalsCount() == 0) {
       throw new Failure("no shard has lost its majority with these nodes; see `status`");
