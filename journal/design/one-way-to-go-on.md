@@ -12,7 +12,7 @@ Both commands run the same planner and write the same record. A plan gives each 
 | --- | --- | --- |
 | Whole | A majority has current folders | Its row follows its replicas |
 | At risk | It has a majority only with a folder that may be old | Its loss is recorded, and Raft goes on |
-| Refounded | It has no majority, or has missed a split | The same, and it starts from one replica |
+| Refounded | It has no majority, or its lost split is taken back | The same, and it starts from one replica |
 
 `retire --lost` refounds no shard whose majority was named. So the named nodes can commit nowhere by themselves, and the command need not wait for their leases.
 

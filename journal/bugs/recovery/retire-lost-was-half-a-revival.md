@@ -15,6 +15,8 @@
 
 **Cost.** If the catalog waits, every node must answer or be named, in one command. The catalog then has one member for some seconds, and its former members each set a copy of their store aside. All nodes open their connections again.
 
-**Left.** If the replicas that remain have missed a split whose child lives on elsewhere, both commands refuse. The parent would have to give up positions without the entry that divides its undecided commits. The model test met this once in 260 seeds.
+**A bug of the fix.** If the remaining replicas had missed a split whose child lived on elsewhere, I first refused. The model test met that once in 260 seeds. Run against the old code, my test of that refusal passed: the parent had simply gone on with too wide a range, which a later move would have copied over the child. Now its leader *sheds* those positions by an ordinary split, which also settles its undecided commits first.
+
+**Left.** Both commands still refuse if several splits were missed and only some of the children live on.
 
 **Test.** `OldCatalogTest`, `OldShardTest` and `RollbackModelTest`.

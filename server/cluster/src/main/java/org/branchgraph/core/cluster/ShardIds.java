@@ -7,6 +7,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.store.KeyRange;
 
@@ -44,6 +45,16 @@ public final class ShardIds {
             .mapToLong(Shard::getId)
             .reduce(CatalogScalar.LAST_SHARD_ID.in(update), Math::max);
     CatalogScalar.LAST_SHARD_ID.set(update, last + skipped);
+  }
+
+  /** For a shard that gets no row. */
+  public static int take(Catalog.Update update) {
+    int id = new ShardIds(update).next();
+    if (id == 0) {
+      throw Failure.Kind.UNAVAILABLE.because("the cluster has as many shards as it can have");
+    }
+    CatalogScalar.LAST_SHARD_ID.set(update, id);
+    return id;
   }
 
   /** 0 if the cluster has as many shards as it can have. */

@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.LostNodeReply;
+import org.branchgraph.core.catalog.CatalogScalar;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.RevivalLog;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.shard.StoredShards;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -36,9 +41,6 @@ class OldShardTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "a replica that has missed a split cannot give up its child's positions",
-      failsWith = "has missed a split")
   void aSplitThatIsLostIsKeptIfItsChildLivesOnElsewhere() {
     Seeds.run(
         1,
@@ -50,6 +52,35 @@ class OldShardTest {
               () -> {
                 Rollbacks.split(cluster, MAIN);
                 Rollbacks.place(cluster, FORKS + 1, 0, 1, 4);
+              });
+
+          cluster.acceptAllBranches();
+          Checks.create(cluster.client().branch("main"), "later", 30);
+          assertThat(Checks.entities(cluster.client().branch("main"))).isEqualTo(61);
+          long end = Rollbacks.shard(cluster, MAIN).getTo();
+          assertThat(StoredShards.all(cluster.leaderOf(MAIN).host().store()))
+              .filteredOn(shard -> shard.getId() == MAIN)
+              .extracting(Shard::getTo)
+              .containsExactly(end);
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "lost splits are either all taken back or all kept",
+      failsWith = "only some live on")
+  void ofTwoSplitsThatAreLostOnlyOneChildMayLiveOn() {
+    Seeds.run(
+        1,
+        world -> {
+          SimCluster cluster = staged(world, MAIN);
+
+          lose(
+              cluster,
+              () -> {
+                Rollbacks.split(cluster, MAIN);
+                Rollbacks.split(cluster, MAIN);
+                Rollbacks.place(cluster, FORKS + 2, 0, 1, 4);
               });
 
           cluster.acceptAllBranches();
@@ -69,13 +100,18 @@ class OldShardTest {
               () -> {
                 Checks.create(cluster.client().branch("main"), "lost", 1);
                 cluster.client().branch("main").fork("study");
-                assertThat(cluster.nodes().subList(0, 2))
-                    .allMatch(it -> sees(cluster, it, "lost0"));
+                for (int i = 0; i < 5; i++) {
+                  assertThat(cluster.nodes().subList(0, 2))
+                      .allMatch(it -> sees(cluster, it, "lost0"));
+                }
               });
 
           cluster.acceptAllBranches();
           world.sleep(2000);
           assertThat(cluster.nodes().subList(0, 4)).noneMatch(it -> sees(cluster, it, "lost0"));
+          CatalogView view = cluster.node(0).gateway().catalog().view();
+          assertThat(RevivalLog.ids(view)).as("what the nodes' caches go by").hasSize(1);
+          assertThat(CatalogScalar.REVIVALS.in(view)).as("what clients' caches go by").isOne();
         });
   }
 

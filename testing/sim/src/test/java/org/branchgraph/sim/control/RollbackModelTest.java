@@ -80,7 +80,9 @@ class RollbackModelTest {
 
     ledger.assertThereOrReported(Admin.at(cluster).plan(List.of()).getQuarantinedList());
     cluster.acceptAllBranches();
-    world.sleep(2000);
+    lost.forEach(SimNode::wipe);
+    lost.forEach(SimNode::start);
+    cluster.awaitHealthy();
     ledger.assertAllNodesAnswerAlike();
   }
 
@@ -120,7 +122,7 @@ class RollbackModelTest {
       } catch (ClientError refusal) {
         notes.add(refusal.getMessage());
       }
-      if (notes.stream().anyMatch(note -> note.contains("split off lives on"))) {
+      if (notes.stream().anyMatch(note -> note.contains("only some live on"))) {
         return false;
       } else if (round == OPERATOR_ROUNDS - 1) {
         notes.addAll(status.getProblemsList());

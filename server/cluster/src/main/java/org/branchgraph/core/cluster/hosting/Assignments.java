@@ -59,6 +59,9 @@ record Assignments(String self) {
     Shard parent = shardOver(view, tenancy);
     if (parent == null) {
       return isDropped(view, tenancy.getGroup());
+    } else if (parent.getFrom() == tenancy.getFrom()) {
+      // It was shed, or is the child of a split that was lost and made again.
+      return true;
     }
     // A child of a split is here before its row is, unless its parent went on from another replica.
     return (tenancy.hasRevival() ? isOfOtherRevival(parent, tenancy) : parent.hasRevivedFrom())

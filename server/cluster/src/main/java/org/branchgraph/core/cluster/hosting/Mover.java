@@ -24,6 +24,7 @@ import org.branchgraph.core.cluster.Change;
 import org.branchgraph.core.cluster.GroupChanges;
 import org.branchgraph.core.cluster.NodeRoster;
 import org.branchgraph.core.cluster.PlacedGroups;
+import org.branchgraph.core.cluster.ShardIds;
 import org.branchgraph.core.cluster.Willingness;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.ReplicatedLog;
@@ -185,6 +186,8 @@ public final class Mover {
       } else if (group.getUnconfirmed() || group.getStartsEmpty()) {
         confirm(group);
         return;
+      } else if (group.getSheds()) {
+        shed(group);
       } else if (stray(id) instanceof Member stray && !mustStay(group, stray)) {
         removeStray(id);
       } else if (change != null) {
@@ -213,6 +216,23 @@ public final class Mover {
             }
           });
     }
+  }
+
+  /** Splits off what is another shard's by now. No row lists that part, so it is set aside. */
+  private void shed(Shard group) {
+    Deadline deadline = lane.deadline(STEP_MILLIS);
+    if (end(group) > group.getTo()) {
+      int unused = catalog.update(deadline, ShardIds::take);
+      splitOff(group, Shard.newBuilder().setId(unused).setFrom(group.getTo()).build(), deadline);
+    }
+    site.log(group.getId()).confirmLead().await();
+    catalog.change(
+        deadline,
+        update -> {
+          if (Objects.equals(group, update.shard(group.getId()))) {
+            PlacedGroups.put(update, group.toBuilder().clearSheds());
+          }
+        });
   }
 
   /** A voter that the catalog does not list: one whose joining was cancelled too late. */

@@ -77,8 +77,8 @@ final class ShardPlanner {
           .thenComparingInt(ReplicaInventory::getUnappliedEntries)
           .thenComparing(ReplicaInventory::getLeads);
 
-  static final String MISSED_SPLIT =
-      "the replica that is left has missed a split, and the part that was split off lives on or was dropped; start the lost nodes, or restore a backup";
+  private static final String MISSED_SPLIT =
+      "the replica that is left has missed splits, of whose parts only some live on; start the lost nodes, or restore a backup";
 
   private static final String LOST_MAJORITY = "it has lost its majority; run `branchgraph revive`";
 
@@ -210,7 +210,10 @@ final class ShardPlanner {
             .filter(each -> row.getTo() <= each.getFrom() && each.getTo() <= best.getTo())
             .toList();
     long covered = children.stream().mapToLong(each -> each.getTo() - each.getFrom()).sum();
-    if (covered != best.getTo() - row.getTo()
+    if (children.stream().allMatch(each -> byGroup.containsKey(each.getId()))
+        && ClusterVersion.isInForce(ClusterVersion.SINCE_0_7_0, view)) {
+      return shedding(row, replicas, best);
+    } else if (covered != best.getTo() - row.getTo()
         || children.stream()
             .anyMatch(each -> byGroup.containsKey(each.getId()) || silenceAmong(each) != null)) {
       return new Plan(row, List.of(), List.of(), MISSED_SPLIT);
@@ -221,6 +224,20 @@ final class ShardPlanner {
     }
     Part whole = new Part(row.toBuilder().setTo(best.getTo()).build(), Fate.REFOUNDED, best);
     return new Plan(row, List.of(whole), children, "");
+  }
+
+  /** The children have their own replicas, so the leader is to split their positions off again. */
+  private Plan shedding(Shard row, List<ReplicaInventory> replicas, ReplicaInventory best) {
+    boolean revived = hasLostMajority(row, replicas, List.of());
+    if (revived && !revivesMajorities) {
+      return refusing(row, LOST_MAJORITY);
+    }
+    Shard.Builder next = row.toBuilder().setSheds(true);
+    Part part =
+        revived
+            ? new Part(next.build(), Fate.REFOUNDED, best)
+            : new Part(withVoters(next, best), Fate.AT_RISK, best);
+    return new Plan(row, List.of(part), List.of(), "");
   }
 
   private Plan followSplits(Shard row, List<ReplicaInventory> own) {
