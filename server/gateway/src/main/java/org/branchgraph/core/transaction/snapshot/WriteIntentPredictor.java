@@ -58,7 +58,7 @@ public final class WriteIntentPredictor {
     }
 
     void noteMillis(long millis) {
-      // One that is so slow waits for something else than the network, and gets no longer lease.
+      // One that is so slow waits for something else than the network.
       if (millis <= MILLIS_MAX) {
         usualMillis += NEWEST_WEIGHT * (millis - usualMillis);
       }

@@ -7,7 +7,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
@@ -31,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Of two readers that both go on to write the entity, one must run again. So a busy entity is
  * leased in rounds: to one reader that means to write it, together with all that do not. The
  * writer's commit waits for theirs. However long the writers' queue, the others wait one round.
+ *
+ * <p>While a commit waits for one entity, readers may lease its others anew. So all leases count
+ * from when it met the first, and it revokes those that are over by that count.
  */
 public final class LockManager {
   /** Several round trips on a busy network: a lease that ends early costs a retry. */
@@ -40,9 +45,6 @@ public final class LockManager {
 
   /** About as long as an ordinary holder keeps its locks. */
   private static final long DEADLOCK_MILLIS = 10;
-
-  /** A lease lasts so many times what its owner usually needs, if that is longer. */
-  private static final long LEASE_TIMES_USUAL = 6;
 
   /** See journal/design/shared-leases.md for what other values gave. */
   private static final long DEADLOCK_TIMES_USUAL = 2;
@@ -70,6 +72,9 @@ public final class LockManager {
     @Nullable Promise<Done> left;
 
     long position;
+
+    /** When a lease first stood in its way. */
+    @Nullable Long metLeaseNanos;
 
     Request(Kind kind, Claim claim, ReadWriteSet readWriteSet, boolean isPrepare) {
       this.kind = kind;
@@ -158,10 +163,22 @@ public final class LockManager {
         == null) {
       Locks.Hold lease = locks.lease(read, claim);
       lease.isShared = shared;
-      long millis = LEASE_MILLIS << Math.min(claim.getRetries(), LEASE_DOUBLINGS_MAX);
-      lane.schedule(
-          Math.max(millis, LEASE_TIMES_USUAL * claim.getUsualMillis()), () -> locks.release(lease));
+      lane.schedule(leaseMillis(claim), () -> locks.release(lease));
     }
+  }
+
+  private static long leaseMillis(Claim claim) {
+    return LEASE_MILLIS << Math.min(claim.getRetries(), LEASE_DOUBLINGS_MAX);
+  }
+
+  /** Until when the hold may keep the request waiting; null unless a commit meets a lease. */
+  private @Nullable Deadline limitOf(Request request, Locks.@Nullable Hold hold) {
+    if (request.kind != Kind.COMMIT || hold == null || !hold.isLease || hold.claim == null) {
+      return null;
+    }
+    long met = Objects.requireNonNullElse(request.metLeaseNanos, lane.nanos());
+    request.metLeaseNanos = met;
+    return new Deadline(lane, met + TimeUnit.MILLISECONDS.toNanos(leaseMillis(hold.claim)));
   }
 
   public void endLeases(ReadWriteSet readWriteSet, Claim claim) {
@@ -184,8 +201,12 @@ public final class LockManager {
       while (true) {
         Locks.Hold hold = obstacle.get();
         Request ahead = ahead(request);
+        Deadline limit = limitOf(request, hold);
         if (hold == null && ahead == null) {
           return true;
+        } else if (hold != null && limit != null && limit.passed()) {
+          locks.release(hold);
+          continue;
         } else if (patience.passed()) {
           return false;
         } else if (hold != null && endsTie(request, hold)) {
@@ -196,6 +217,9 @@ public final class LockManager {
           continue;
         }
         Deadline next = suspicion.passed() ? patience.within(DEADLOCK_MILLIS) : suspicion;
+        if (limit != null && limit.nanos() < next.nanos()) {
+          next = limit;
+        }
         if (ahead != null && ahead.left != null) {
           Promise<Done> left = ahead.left;
           join(request, ahead.position);
