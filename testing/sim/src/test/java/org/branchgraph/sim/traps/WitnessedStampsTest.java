@@ -37,6 +37,31 @@ class WitnessedStampsTest {
   private static final String READ = IDS.getFirst();
 
   @Test
+  void aMemberOfTheCatalogThatComesBackGetsItsSeatBack() {
+    Seeds.run(
+        1,
+        world -> {
+          WideMain wide = new WideMain(world, 5, 18);
+          SimNode member = wide.awaitWitnesses().getFirst();
+          Runnable lookForAWhile =
+              () -> {
+                for (int second = 0; second < 18; second++) {
+                  look(wide.main, READ);
+                  world.sleep(1000);
+                }
+              };
+          member.crash();
+          lookForAWhile.run();
+          assertThat(wide.awaitWitnesses()).doesNotContain(member);
+
+          member.start();
+          lookForAWhile.run();
+
+          assertThat(wide.awaitWitnesses()).contains(member);
+        });
+  }
+
+  @Test
   void aLookCostsAFewPacketsAndWaitsForNoStalledNode() {
     Seeds.run(
         1,

@@ -96,7 +96,7 @@ public final class PanelKeeper {
     CatalogView view = catalog.view();
     List<String> seated = panel.getSeatsList().stream().map(WitnessSeat::getNode).toList();
     int faulty = seated.size() - serving.size();
-    boolean isAmiss = faulty > 0 || seatsOutside(view, seated) > 1;
+    boolean isAmiss = faulty > 0 || leavesMemberOut(view, seated);
     faultyRounds = isAmiss ? faultyRounds + 1 : 0;
     if (serving.size() < PanelCalls.WRITE_QUORUM) {
       end(panel, true);
@@ -116,9 +116,17 @@ public final class PanelKeeper {
     }
   }
 
-  /** How many of the catalog's members are no witnesses. */
-  private static long seatsOutside(CatalogView view, List<String> seated) {
-    return catalogNodes(view).stream().filter(node -> !seated.contains(node)).count();
+  /** Whether a new panel would seat more of the catalog's members, which a cut may leave alone. */
+  private boolean leavesMemberOut(CatalogView view, List<String> seated) {
+    List<String> members = catalogNodes(view);
+    return members.stream().filter(seated::contains).count() < SEATS_MAX
+        && members.stream()
+            .filter(node -> !seated.contains(node) && router.rpc().reaches(node))
+            .anyMatch(
+                node ->
+                    view.get(CatalogTable.NODES, node) instanceof NodeRow row
+                        && !row.getAbsent()
+                        && !row.getRetiring());
   }
 
   private void end(WitnessPanel panel, boolean isStillWanted) {
