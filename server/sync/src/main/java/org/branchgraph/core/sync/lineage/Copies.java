@@ -4,6 +4,7 @@ import com.google.protobuf.UInt32Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.branchgraph.api.Descent;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.Run;
@@ -13,6 +14,7 @@ import org.branchgraph.core.catalog.BranchStatus;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.PublishedStamps;
@@ -32,6 +34,10 @@ public final class Copies {
   /** Keyed by {@code origin/source/layer}. */
   private static final CatalogTable<UInt32Value> BY_SOURCE =
       new CatalogTable<>("copyof", UInt32Value.parser());
+
+  /** By a mirror's name: the layer that was last pruned under it, while that is stored. */
+  private static final CatalogTable<UInt32Value> PRUNED =
+      new CatalogTable<>("pruned", UInt32Value.parser());
 
   /** A copy's two rows. */
   public record Held(Branch branch, Copy copy) {
@@ -235,6 +241,41 @@ public final class Copies {
   public static void forget(Catalog.Update update, int layer, Copy copy) {
     update.remove(TABLE, Integer.toString(layer));
     update.remove(BY_SOURCE, prefix(copy.getOrigin(), copy.getSource()) + layer);
+    if (copy.getPrunedAt() != 0
+        && Objects.equals(update.get(PRUNED, copy.getPrunedAs()), UInt32Value.of(layer))) {
+      update.remove(PRUNED, copy.getPrunedAs());
+    }
+  }
+
+  /** As {@link #delete}, for a mirror whose source is gone. See {@link #isPrunedSince}. */
+  public static void prune(Catalog.Update update, Held mirror, long now) {
+    delete(update, mirror.layer(), now);
+    if (ClusterVersion.isInForce(ClusterVersion.SINCE_0_7_0, update)) {
+      String name = mirror.branch().getName();
+      put(update, mirror.layer(), mirror.copy().toBuilder().setPrunedAt(now).setPrunedAs(name));
+      update.put(PRUNED, name, UInt32Value.of(mirror.layer()));
+    }
+  }
+
+  /**
+   * Whether the run's mirror was pruned with this run's state or a later one, so that the run must
+   * not bring it back. After an admin's deletion it may.
+   */
+  public static boolean isPrunedSince(CatalogView catalog, String origin, Run run) {
+    String name = Runs.mirrorName(origin, run);
+    if (Runs.isNamed(run)
+        && catalog.branchNamed(name) == null
+        && catalog.get(PRUNED, name) instanceof UInt32Value layer
+        && catalog.branch(layer.getValue()) instanceof Branch branch
+        && catalog.get(TABLE, Integer.toString(layer.getValue())) instanceof Copy copy
+        && copy.getPrunedAs().equals(name)
+        && copy.getPrunedAt() == branch.getDeletedAt()) {
+      Held pruned = new Held(branch, copy);
+      // A source that has undeleted a mirror of its own sends the same stamp again.
+      boolean isBack = run.getDirect() && pruned.last() == Runs.stamp(run);
+      return !isBack && !pruned.isBefore(run.getBranch(), Runs.stamp(run), run.getMirroredAt());
+    }
+    return false;
   }
 
   /** The collector drops the layer once retention has passed and it has no forks. */

@@ -48,7 +48,7 @@ public sealed interface RunVerdict {
       return new Clash(ahead(name, mirror.last()));
     }
     List<Copies.Held> copies = Copies.bases(catalog, origin, run.getBranch());
-    boolean behind = isBehind(mirror, run);
+    boolean behind = isBehind(mirror, run) && !Copies.isPrunedSince(catalog, origin, run);
     if (!behind && isSpare(run, copies) && !mayServeLaterSets(run, copies, mirror)) {
       return new Published();
     } else if (behind && copies.stream().anyMatch(each -> owes(each, run))) {

@@ -306,7 +306,8 @@ public final class DeliveryTransitions {
                   branch.getDescent().getForgottenUntil(), run.getDescent().getForgottenUntil()))
           .setRemainsSince(Math.max(known, told == 0 ? Runs.stamp(run) : told));
     }
-    save(branch, held.isHidden() ? copy.setOwedTo(name) : copy);
+    String owedTo = Copies.isPrunedSince(update, copy.getOrigin(), run) ? "" : name;
+    save(branch, held.isHidden() ? copy.setOwedTo(owedTo) : copy);
     remove(arrival);
   }
 

@@ -29,8 +29,10 @@ public record Pruning(Caller caller, String origin, long now) {
       if (branch == null) {
         // The reply to an earlier try may have been lost.
         pruned.addDeleted(name);
-      } else if (isAsListed(update, branch, listed) && mayGo(update, branch)) {
-        Copies.delete(update, branch.getId(), now);
+      } else if (Copies.at(update, branch.getId()) instanceof Copies.Held mirror
+          && isAsListed(mirror, listed)
+          && mayGo(update, branch)) {
+        Copies.prune(update, mirror, now);
         pruned.addDeleted(name);
       } else {
         pruned.addKept(name);
@@ -39,9 +41,8 @@ public record Pruning(Caller caller, String origin, long now) {
     return pruned.build();
   }
 
-  private static boolean isAsListed(Catalog.Update update, Branch branch, HeldBranch listed) {
-    return Copies.at(update, branch.getId()) instanceof Copies.Held mirror
-        && mirror.copy().getSource().equals(listed.getBranch())
+  private static boolean isAsListed(Copies.Held mirror, HeldBranch listed) {
+    return mirror.copy().getSource().equals(listed.getBranch())
         && listed.getPublishedList().contains(mirror.last());
   }
 
