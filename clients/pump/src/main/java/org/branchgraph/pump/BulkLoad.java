@@ -30,7 +30,7 @@ public final class BulkLoad {
   private volatile LoadName name;
 
   public BulkLoad(Remote cluster, String branch, String job) {
-    this.cluster = new PatientRemote(cluster);
+    this.cluster = PatientRemote.of(cluster);
     impatient =
         new Remote() {
           @Override

@@ -19,6 +19,9 @@ final class Carriers {
   /** A third of the time that a node allows its call to the partner. */
   private static final int LATE_MILLIS = 5000;
 
+  /** Half of that time. A call that runs out of it has sent its bytes in vain. */
+  private static final int LATE_ON_THE_LINE_MILLIS = 7500;
+
   private final Workers here;
   private final Workers all;
   private final boolean onNodes;
@@ -64,12 +67,15 @@ final class Carriers {
     }
   }
 
-  /** By the partner's own time, since a distant one is slow without any queue. */
+  /** Mainly by the partner's own time, since a distant one is slow without any queue. */
   static Outcome outcomeOf(Carried carried) {
     if (carried.hasObstacle()) {
       return Outcome.FAILED;
     }
-    return carried.getApplied().getMillis() > LATE_MILLIS ? Outcome.LATE : Outcome.IN_TIME;
+    boolean late =
+        carried.getApplied().getMillis() > LATE_MILLIS
+            || carried.getDeliveringMillis() > LATE_ON_THE_LINE_MILLIS;
+    return late ? Outcome.LATE : Outcome.IN_TIME;
   }
 
   /** Hundreds may be waiting for their turn, and each would take minutes to fail by itself. */

@@ -1,9 +1,11 @@
 package org.branchgraph.pump;
 
+import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multimaps;
-import java.util.ArrayList;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,16 +55,33 @@ public record Mirroring(Remote source, Workers workers) {
             .toList());
   }
 
-  /** The names of the snapshots whose mirrors have another digest at their stamps. */
+  /**
+   * The names of the snapshots whose mirrors have another digest. A mirror that a later sync has
+   * moved on may never have had the snapshot, and is compared at the stamp that it has reached.
+   */
   public List<String> differing(List<NamedSnapshot> sent, Partner partner) {
-    Map<String, Inspector.Digest> here = new Inspector(source, workers).digests(sent);
-    List<NamedSnapshot> mirrors = new ArrayList<>();
-    Multimaps.index(sent, each -> each.getSnapshot().getStamp())
+    if (sent.isEmpty()) {
+      return List.of();
+    }
+    Inspector inspector = new Inspector(source, workers);
+    Map<String, NamedSnapshot> byName = Maps.uniqueIndex(sent, NamedSnapshot::getName);
+    List<NamedSnapshot> mirrors = partner.snapshots(List.copyOf(byName.keySet()), 0);
+    Map<String, NamedSnapshot> originals = new LinkedHashMap<>(byName);
+    Multimap<Long, String> overtaken = LinkedListMultimap.create();
+    for (NamedSnapshot mirror : mirrors) {
+      NamedSnapshot own = byName.get(mirror.getName());
+      if (own != null && mirror.getSnapshot().getStamp() > own.getSnapshot().getStamp()) {
+        overtaken.put(mirror.getSnapshot().getStamp(), mirror.getName());
+      }
+    }
+    overtaken
         .asMap()
         .forEach(
-            (stamp, alike) ->
-                mirrors.addAll(
-                    partner.snapshots(alike.stream().map(NamedSnapshot::getName).toList(), stamp)));
+            (stamp, names) ->
+                inspector
+                    .snapshots(List.copyOf(names), stamp)
+                    .forEach(later -> originals.put(later.getName(), later)));
+    Map<String, Inspector.Digest> here = inspector.digests(List.copyOf(originals.values()));
     Map<String, Inspector.Digest> there = partner.digests(mirrors, workers);
     return here.entrySet().stream()
         .filter(each -> !each.getValue().equals(there.get(each.getKey())))

@@ -63,12 +63,8 @@ public final class Partner {
   /** With the access, the source's nodes may send to it themselves. */
   public Partner(Remote cluster, String origin, @Nullable PartnerAccess access) {
     this.access = access;
-    this.cluster = cluster;
+    this.cluster = PatientRemote.of(cluster);
     this.origin = Origin.newBuilder().setName(origin).build();
-  }
-
-  Partner patient() {
-    return new Partner(new PatientRemote(cluster), origin.getName(), access);
   }
 
   public Holdings holdings() {

@@ -61,7 +61,7 @@ public final class Pump {
    * backs up into a repository that a related cluster has used since.
    */
   public Pump(Remote source, Workers workers, boolean takeOver) {
-    this(new PatientRemote(source), workers, takeOver, null);
+    this(PatientRemote.of(source), workers, takeOver, null);
   }
 
   private Pump(
@@ -97,8 +97,7 @@ public final class Pump {
   }
 
   public Result sync(
-      Partner target, List<String> branches, int chunkSize, Consumer<Moved> progress) {
-    Partner partner = target.patient();
+      Partner partner, List<String> branches, int chunkSize, Consumer<Moved> progress) {
     Meter meter = new Meter(progress);
     SendChunksRequest directions = partner.directions();
     Supplier<Dealer> dealer =

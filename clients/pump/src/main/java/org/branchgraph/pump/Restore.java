@@ -38,8 +38,12 @@ public final class Restore {
   /** What travelled, and what the cluster made of it. */
   public record Result(Moved moved, RestoreResult restored) {}
 
-  /** What travelled, and the mirror's snapshot that was asked for. */
-  public record Loaded(Moved moved, String mirror, long stamp) {}
+  /**
+   * What travelled, and the mirror's snapshot that was asked for.
+   *
+   * @param labels none for an earlier snapshot than the backup's, of which they say nothing
+   */
+  public record Loaded(Moved moved, String mirror, long stamp, Map<String, String> labels) {}
 
   private final Map<Run, List<StoredChunk>> chunks = new LinkedHashMap<>();
   private final Manifest manifest;
@@ -101,11 +105,6 @@ public final class Restore {
         .toList();
   }
 
-  /** Those that the branch had when it was backed up. */
-  public Map<String, String> labelsOf(String branch) {
-    return entryOf(branch).getLabelsMap();
-  }
-
   private Manifest.Entry entryOf(String branch) {
     return manifest.getBranchesList().stream()
         .filter(each -> !branch.isEmpty() && each.getName().equals(branch))
@@ -119,7 +118,8 @@ public final class Restore {
     return this;
   }
 
-  public Result into(Remote cluster, Workers workers, Consumer<Moved> progress) {
+  public Result into(Remote target, Workers workers, Consumer<Moved> progress) {
+    Remote cluster = PatientRemote.of(target);
     String origin = Origins.restoring(fingerprint(waves));
     Moved moved = loadAll(waves, cluster, origin, workers, progress);
     return new Result(moved, new Partner(cluster, origin).restore(List.of(manifest)));
@@ -152,8 +152,9 @@ public final class Restore {
     Manifest one = Manifest.newBuilder().setComplete(true).addBranches(goal).build();
     List<List<Pick>> picked = RunChains.pick(one, chunks.keySet());
     String origin = Origins.restoring(fingerprint(picked) + fingerprint(target.getBytes(UTF_8)));
-    Moved moved = loadAll(picked, cluster, origin, workers, progress);
-    return new Loaded(moved, origin + "/" + mirrorName(branch, goal.getBranch()), stamp);
+    Moved moved = loadAll(picked, PatientRemote.of(cluster), origin, workers, progress);
+    Map<String, String> labels = stamp == entry.getStamp() ? entry.getLabelsMap() : Map.of();
+    return new Loaded(moved, origin + "/" + mirrorName(branch, goal.getBranch()), stamp, labels);
   }
 
   /** A mirror stands at the end of a run, and has that run's earlier stops too. */

@@ -20,16 +20,16 @@ record Threads(int count, Window window) implements Workers {
   @Override
   public Workers growingTo(int most) {
     int threads = Math.max(count, most);
-    return new Threads(threads, new Window(count, count, threads, System::nanoTime));
+    return new Threads(threads, new Window(count, threads, System::nanoTime));
   }
 
   @Override
   public Workers shareOf(int parts, int most) {
     int threads = Math.min(most, IntMath.divide(count, parts, CEILING));
-    int least = Math.min(threads, IntMath.divide(window.least(), parts, CEILING));
-    // A share of the usual least is too few for a part that starts cold, or after an outage.
-    int first = Math.max(least, parts > 1 ? threads / PART_WIDTH_RATIO : 0);
-    return new Threads(threads, new Window(least, first, threads, System::nanoTime));
+    int share = Math.min(threads, IntMath.divide(window.first(), parts, CEILING));
+    // A share of the first width is too few for a part that starts cold, or after an outage.
+    int first = Math.max(share, parts > 1 ? threads / PART_WIDTH_RATIO : 0);
+    return new Threads(threads, new Window(first, threads, System::nanoTime));
   }
 
   @Override

@@ -18,7 +18,6 @@ final class Window {
   private static final int STEP = 2;
   private static final double WEIGHT_OF_A_CALL = 0.125;
 
-  private final int least;
   private final int first;
   private final int most;
   private final LongSupplier nanos;
@@ -27,14 +26,13 @@ final class Window {
   private int width;
   private int underWay;
 
-  /** The first width, until a call has failed. */
+  /** The first width until a call has failed, and then one: a slow line may carry no more. */
   private int floor;
 
   /** What a call takes among few. Cold nodes and distant partners make that long too. */
   private double usualNanos;
 
-  Window(int least, int first, int most, LongSupplier nanos) {
-    this.least = least;
+  Window(int first, int most, LongSupplier nanos) {
     this.first = first;
     this.most = most;
     this.nanos = nanos;
@@ -56,8 +54,8 @@ final class Window {
     }
   }
 
-  int least() {
-    return least;
+  int first() {
+    return first;
   }
 
   synchronized int width() {
@@ -80,7 +78,7 @@ final class Window {
     if (amongFew && outcome == Outcome.IN_TIME) {
       usualNanos += WEIGHT_OF_A_CALL * (took - usualNanos);
     }
-    floor = outcome == Outcome.FAILED ? least : floor;
+    floor = outcome == Outcome.FAILED ? 1 : floor;
     // One outage makes all calls under way slow, and says little about how many fit afterwards.
     int halved = Math.max(floor, Math.min(width, widthThen / 2));
     int wanted =

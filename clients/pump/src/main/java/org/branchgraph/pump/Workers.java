@@ -42,6 +42,6 @@ public interface Workers {
   }
 
   static Workers threads(int count) {
-    return new Threads(count, new Window(count, count, count, System::nanoTime));
+    return new Threads(count, new Window(count, count, System::nanoTime));
   }
 }

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class WindowTest {
   private final AtomicLong nanos = new AtomicLong();
-  private final Window window = new Window(2, 2, 10, nanos::get);
+  private final Window window = new Window(2, 10, nanos::get);
 
   @Test
   void promptCallsWidenItAndSlowOnesNarrowItWithinItsBounds() {
@@ -46,10 +46,38 @@ class WindowTest {
 
   @Test
   void aFailedCallHalvesItAtOnceAlsoBelowItsFirstWidth() {
-    Window share = new Window(2, 12, 48, nanos::get);
+    Window share = new Window(12, 48, nanos::get);
     Carried.Builder failed = Carried.newBuilder().setObstacle("timed out").setReached(true);
     assertThat(List.of(answer(share, failed), answer(share, failed), answer(share, failed)))
-        .containsExactly(6, 3, 2);
+        .containsExactly(6, 3, 1);
+  }
+
+  @Test
+  void onASlowLineMostOfWhatIsSentArrivesInTime() {
+    Window line = new Window(16, 48, nanos::get);
+    int sent = 0;
+    int arrived = 0;
+    while (arrived < 200) {
+      int callsOfRound = line.width();
+      sent += callsOfRound;
+      int millis = 4000 * callsOfRound;
+      Carried.Builder reply = Carried.newBuilder().setDeliveringMillis(Math.min(millis, 15_000));
+      if (millis > 15_000) {
+        reply.setObstacle("timed out").setReached(true);
+      } else {
+        arrived += callsOfRound;
+      }
+      together(line, callsOfRound, reply.build());
+      assertThat(sent).as("the calls sent").isLessThan(300);
+    }
+  }
+
+  private Carried together(Window line, int calls, Carried reply) {
+    if (calls == 0) {
+      nanos.addAndGet(Duration.ofMillis(reply.getDeliveringMillis()).toNanos());
+      return reply;
+    }
+    return line.pass(() -> together(line, calls - 1, reply), Carriers::outcomeOf);
   }
 
   private int answer(Window asked, Carried.Builder reply) {

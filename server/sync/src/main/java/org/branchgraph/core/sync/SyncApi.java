@@ -178,7 +178,7 @@ public final class SyncApi {
           }
           new Spreader(rpc, catalog, origin, deadline).spread(request.getRunsList());
           var inbox = new ChunkInbox(catalog, clock, router, reader, heap, caller);
-          var places = new RunPlaces(catalog, inbox, origin, deadline);
+          var places = new RunPlaces(router.rpc(), catalog, inbox, origin, deadline);
           return SpreadResult.newBuilder().addAllPlaces(places.of(request)).build();
         });
     api.serve(

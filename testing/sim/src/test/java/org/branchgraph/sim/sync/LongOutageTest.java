@@ -5,13 +5,38 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.function.Consumer;
+import org.branchgraph.pump.Mirroring;
 import org.branchgraph.pump.Moved;
 import org.branchgraph.sim.SimNode;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that crash faster than they start leave a cluster without a majority for minutes. */
 class LongOutageTest {
+  @Test
+  void filesAndTheComparisonOfDigestsWaitForIt() {
+    Pair.play(
+        1,
+        pair -> {
+          pair.source.populate("main", "r", 3);
+          var sent = pair.pump.sync(pair.partner, List.of("main"), 0, moved -> {}).branches();
+          List<SimNode> nodes = pair.target.cluster.nodes();
+          nodes.forEach(SimNode::crash);
+          var _ =
+              pair.world.start(
+                  () -> {
+                    pair.world.sleep(180_000);
+                    nodes.forEach(SimNode::start);
+                  });
+          var applying = pair.world.start(() -> pair.apply(pair.export(0, 0, "main").chunks()));
+
+          var mirroring = new Mirroring(pair.source.client.remote(), pair.source.workers);
+          assertThat(mirroring.differing(sent, pair.partner)).isEmpty();
+          applying.await();
+        });
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aSyncThatHasBegunWaitsForIt(boolean ofPartner) {

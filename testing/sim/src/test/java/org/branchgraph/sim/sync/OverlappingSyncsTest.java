@@ -12,6 +12,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.PlanPins;
 import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.pump.Mirroring;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.pump.Remote;
 import org.branchgraph.sim.SimSpec;
@@ -20,6 +21,22 @@ import org.junit.jupiter.api.Test;
 /** A sync that ends releases nothing that another, to the same partner, has yet to send. */
 class OverlappingSyncsTest {
   private static final SimSpec SPEC = SimSpec.of(1).withRetention(3000);
+
+  @Test
+  void oneThatWasOvertakenIsVerifiedAtTheStampThatItsMirrorHasReached() {
+    Pair.play(
+        1,
+        pair -> {
+          pair.source.populate("main", "r", 3);
+          var neverStored = pair.source.inspector.snapshots(List.of("main"), 0);
+          pair.source.populate("main", "s", 3);
+          pair.sync(0, "main");
+
+          var mirroring = new Mirroring(pair.source.client.remote(), pair.source.workers);
+
+          assertThat(mirroring.differing(neverStored, pair.partner)).isEmpty();
+        });
+  }
 
   @Test
   void theForkPointOfADeletedMergeBaseStays() {

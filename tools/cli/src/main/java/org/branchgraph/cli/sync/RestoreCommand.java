@@ -120,11 +120,7 @@ public final class RestoreCommand extends BulkCommand {
             saved, target, choice.tag(), db::call, Transfer.workers(), transfer::progress);
     db.branch(loaded.mirror())
         .forkMany(
-            List.of(target),
-            Map.of(target, restore.labelsOf(saved)),
-            loaded.stamp(),
-            Duration.ZERO,
-            false);
+            List.of(target), Map.of(target, loaded.labels()), loaded.stamp(), Duration.ZERO, false);
     db.deleteBranch(loaded.mirror());
     requireNothingLeftOut(restore.skippedAfter(saved), List.of());
     transfer.report("Restored", loaded.moved(), loaded.stamp(), List.of(target), List.of());

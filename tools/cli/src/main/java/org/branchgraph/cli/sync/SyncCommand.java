@@ -16,7 +16,9 @@ import org.branchgraph.pump.ChunkFiles;
 import org.branchgraph.pump.Mirroring;
 import org.branchgraph.pump.Moved;
 import org.branchgraph.pump.Partner;
+import org.branchgraph.pump.PatientRemote;
 import org.branchgraph.pump.Pump;
+import org.branchgraph.pump.Remote;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -113,8 +115,9 @@ public final class SyncCommand extends BulkCommand {
   @Override
   public void run(Database db) throws IOException {
     Transfer transfer = new Transfer(output);
-    Pump pump = carrying.of(new Pump(db::call, Transfer.workers(), takeOver), transfer);
-    Mirroring mirroring = new Mirroring(db::call, Transfer.workers());
+    Remote source = PatientRemote.of(db::call);
+    Pump pump = carrying.of(new Pump(source, Transfer.workers(), takeOver), transfer);
+    Mirroring mirroring = new Mirroring(source, Transfer.workers());
     if (way.partner != null) {
       try (Database partner = connectToPartner(way.partner)) {
         sync(

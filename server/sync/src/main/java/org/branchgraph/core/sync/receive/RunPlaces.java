@@ -13,6 +13,8 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.sync.lineage.Copies;
 import org.branchgraph.core.sync.lineage.RunVerdict;
@@ -23,7 +25,8 @@ import org.branchgraph.core.sync.lineage.Runs;
  * get their layers here, all in one update, which deals them out evenly, or over the shards of the
  * node that the sender prefers.
  */
-public record RunPlaces(Catalog catalog, ChunkInbox inbox, String origin, Deadline deadline) {
+public record RunPlaces(
+    Rpc rpc, Catalog catalog, ChunkInbox inbox, String origin, Deadline deadline) {
   private static final int RUNS_MAX = 1024;
 
   public List<RunPlace> of(SpreadRequest request) {
@@ -58,7 +61,7 @@ public record RunPlaces(Catalog catalog, ChunkInbox inbox, String origin, Deadli
     return !arrival.isPlaced() && arrival.verdict() instanceof RunVerdict.Found;
   }
 
-  private static RunPlace placeOf(Arrival arrival) {
+  private RunPlace placeOf(Arrival arrival) {
     if (arrival.isPlaced()) {
       return placeOf(arrival.catalog(), arrival.delivery().getLayer());
     }
@@ -67,10 +70,10 @@ public record RunPlaces(Catalog catalog, ChunkInbox inbox, String origin, Deadli
         : RunPlace.getDefaultInstance();
   }
 
-  private static RunPlace placeOf(CatalogView catalog, int layer) {
+  private RunPlace placeOf(CatalogView catalog, int layer) {
     RunPlace.Builder place = RunPlace.newBuilder();
     for (Shard shard : catalog.shardsOf(layer)) {
-      if (catalog.get(CatalogTable.NODES, shard.getMembers(0).getNode()) instanceof NodeRow node) {
+      if (catalog.get(CatalogTable.NODES, queueOf(shard)) instanceof NodeRow node) {
         place
             .addPartsBuilder()
             .setFirstHash((int) Math.max(0, shard.getFrom() - Keys.firstPosition(layer)))
@@ -79,5 +82,18 @@ public record RunPlaces(Catalog catalog, ChunkInbox inbox, String origin, Deadli
       }
     }
     return place.build();
+  }
+
+  /**
+   * A shard without a majority goes under a node that is down, and any other under one that is up.
+   * So their chunks share no call and no queue.
+   */
+  private String queueOf(Shard shard) {
+    List<String> nodes = shard.getMembersList().stream().map(Member::getNode).toList();
+    boolean hasMajority = 2 * nodes.stream().filter(rpc::reaches).count() > nodes.size();
+    return nodes.stream()
+        .filter(node -> rpc.reaches(node) == hasMajority)
+        .findFirst()
+        .orElseThrow();
   }
 }
