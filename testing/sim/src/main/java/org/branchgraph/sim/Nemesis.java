@@ -76,6 +76,7 @@ public final class Nemesis {
   private final Set<SimNode> occupied = new HashSet<>();
   private final Set<SimNode> powerless = new HashSet<>();
   private final List<Long> bootMillis = new ArrayList<>();
+  private final List<Episode> waitsAfterBoots = new ArrayList<>();
   private @Nullable SimNode unrepaired;
   private @Nullable SimNode restored;
   private long calmFromMillis = Long.MAX_VALUE;
@@ -133,6 +134,11 @@ public final class Nemesis {
   /** When machines came back from a loss of power while another node was down. */
   public List<Long> bootMillis() {
     return List.copyOf(bootMillis);
+  }
+
+  /** When shards may have had no leader for a boot beside a lost disk. */
+  public List<Episode> waitsAfterBoots() {
+    return List.copyOf(waitsAfterBoots);
   }
 
   private void strikeEvery(long meanGapMillis) {
@@ -264,7 +270,7 @@ public final class Nemesis {
   private void noteWaitsAfterBoots(SimNode node) {
     while (unrepaired == node) {
       if (anotherHasBooted(node)) {
-        episodes.add(
+        waitsAfterBoots.add(
             new Episode(Fault.POWER_CUT, world.millis(), world.millis() + OPERATOR_MILLIS));
       }
       world.sleep(OPERATOR_MILLIS);

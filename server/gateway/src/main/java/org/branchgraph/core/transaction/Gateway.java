@@ -68,7 +68,7 @@ public final class Gateway {
     Liveness liveness = new Liveness(rpc, catalog, clock, reader);
     views = new Views(router, catalog, clock, liveness, mirrors, witnesses);
     Outcomes outcomes = new Outcomes(router);
-    Fallbacks fallbacks = new Fallbacks(rpc, router, catalog);
+    Fallbacks fallbacks = new Fallbacks(rpc, router, catalog, clock);
     ShardWindows shardWindows = new ShardWindows(router);
     AddWindows addWindows = new AddWindows(rpc.lane());
     transactions =
@@ -101,7 +101,7 @@ public final class Gateway {
             rpc.lane(),
             clock,
             referrals,
-            new TimeChecks(rpc, catalog, clock, referrals),
+            new TimeChecks(rpc, catalog, clock, referrals, fallbacks),
             new Resolver(catalog, views, outcomes),
             transactions,
             new StartQueue(

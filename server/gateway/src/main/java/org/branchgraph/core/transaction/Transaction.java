@@ -133,7 +133,7 @@ public final class Transaction extends Bag.Member {
     // A steady stamp needs all shards, and a reader that may conflict is better than none.
     boolean steady =
         begin.getSteady()
-            && !(layers.isWide() && snapshots.fallbacks().lacksMajorities(layers.id()));
+            && !(layers.isWide() && snapshots.fallbacks().lacksMajorities(layers.id(), deadline()));
     StrongSnapshot strong =
         snapshots
             .strong(layers, claim(), after(), kind == Kind.SYSTEM)
@@ -390,15 +390,15 @@ public final class Transaction extends Bag.Member {
       strong.noteSearch(search);
     }
     Optional<T> found = ask.apply(view);
-    requireStillKept(view);
+    requireStillKept();
     found.ifPresent(unused -> pinSnapshot());
     return found;
   }
 
   /** For after reading a {@link #wholeView}. */
-  public void requireStillKept(View view) {
+  public void requireStillKept() {
     if (snapshot instanceof FixedSnapshot fixed) {
-      fixed.views().requireStillKept(fixed.branch(), view);
+      fixed.requireStillKept();
     }
   }
 
@@ -408,7 +408,7 @@ public final class Transaction extends Bag.Member {
     holdStill();
     snapshots.views().checkMirrors(branch(), snapshot(), deadline());
     return snapshot instanceof FixedSnapshot fixed
-        ? fixed.view()
+        ? fixed.wholeView(deadline())
         : View.of(layers.catalog().view(), branch(), snapshot());
   }
 

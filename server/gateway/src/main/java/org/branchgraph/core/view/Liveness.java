@@ -17,6 +17,8 @@ import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.ScanSpec;
+import org.branchgraph.core.shard.route.Router;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A deletion, or a new use of the name, is acknowledged only when each replica of the branch has
  * applied the deletion or has fallen {@link #LEASE} behind it. So a replica that is fresher than
  * that is as good a witness as the catalog. Without a witness, only a node that the network cuts
- * off may go by its copy. A catalog that waits for a silent voter counts as such a cut.
+ * off may go by its copy. After a boot, one of the catalog's voters beyond the cut is enough.
  */
 public record Liveness(Rpc rpc, Catalog catalog, Clock clock, ViewReader reader) {
   /**
@@ -92,6 +94,13 @@ public record Liveness(Rpc rpc, Catalog catalog, Clock clock, ViewReader reader)
     return isCutOff() && (branch.getMirror() || !isWitnessed(branch, deadline));
   }
 
+  /** Whether a replica that has come as far as the stamp knows of the end of the branch's layer. */
+  boolean isRetired(Branch branch, long stamp, String entity, Deadline deadline) {
+    ScanSpec spec = View.layer(branch, stamp, true).spec(1, false).build();
+    List<Span> header = List.of(Spans.entity(entity, Part.HEADER, Part.HEADER));
+    return reader.layers().scan(spec, header, deadline, Router.Patience.PATIENT).retired();
+  }
+
   private boolean isWitnessed(Branch branch, Deadline deadline) {
     try {
       clock.requireAgreed();
@@ -108,9 +117,12 @@ public record Liveness(Rpc rpc, Catalog catalog, Clock clock, ViewReader reader)
 
   private boolean isCutOff() {
     Shard group = catalog.view().get(CatalogTable.CATALOG_GROUP, "0");
-    return group == null
-        || catalog.awaitsVoter()
-        || 2 * group.getMembersList().stream().filter(each -> rpc.reaches(each.getNode())).count()
-            <= group.getMembersCount();
+    if (group == null) {
+      return true;
+    }
+    long reached =
+        group.getMembersList().stream().filter(each -> rpc.reaches(each.getNode())).count();
+    return 2 * reached <= group.getMembersCount()
+        || (reached < group.getMembersCount() && catalog.awaitsVoter());
   }
 }

@@ -27,6 +27,7 @@ import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Pacer;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.LayerPages;
 import org.branchgraph.core.shard.PointAnswer;
 import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.shard.route.Router;
@@ -70,13 +71,30 @@ public final class ViewReader {
   /** One page of live records for each span. */
   public List<Page> read(
       View view, List<Span> spans, int limit, boolean content, Deadline deadline) {
+    return read(view, spans, limit, content, deadline, () -> {});
+  }
+
+  /**
+   * @param ifRetired runs if a replica says that the view's own layer has ended
+   */
+  public List<Page> read(
+      View view,
+      List<Span> spans,
+      int limit,
+      boolean content,
+      Deadline deadline,
+      Runnable ifRetired) {
     InheritedRead inherited = inherited(view.inherited(), spans, limit, content, deadline);
     ScanSpec.Builder own = view.top().spec(limit, content);
     if (view.top().pinned() && !view.top().isUnborn()) {
       // Filled in for each try, so that afterwards this node's catalog knows if the pin is gone.
       own.setCatalogVersion(0);
     }
-    return inherited.under(layers.scan(own.build(), spans, deadline));
+    LayerPages reply = layers.scan(own.build(), spans, deadline, PATIENT);
+    if (reply.retired()) {
+      ifRetired.run();
+    }
+    return inherited.under(reply.pages());
   }
 
   /** As {@link #read}, but from the replicas' stores and never from a cache. */

@@ -112,6 +112,28 @@ public final class Views {
     branch(BranchRef.of(branch), deadline);
   }
 
+  /**
+   * For a reader that took the branch for live, and has heard from a replica that its layer has
+   * ended. Such a layer still answers for every stamp, also where the name means another branch.
+   * Only the catalog can tell that from a freeze for a restore, or an end that was undone.
+   */
+  public void requireLiveAfterAll(Branch branch, Deadline deadline) {
+    catalog.refresh(deadline);
+    branch(BranchRef.of(branch), deadline);
+  }
+
+  /**
+   * As {@link #requireLiveAfterAll}, for a reader whose answers do not say whether the layer has
+   * ended. Any one shard can vouch, since each is sealed below the stamp of a handover.
+   *
+   * @param entity the id of one on a shard that the reader needs anyway
+   */
+  public void requireLiveAt(Branch branch, long stamp, String entity, Deadline deadline) {
+    if (!branch.getMirror() && liveness.isRetired(branch, stamp, entity, deadline)) {
+      requireLiveAfterAll(branch, deadline);
+    }
+  }
+
   /** The live branch with this name; from this node's copy if the node is cut off. */
   public Branch branch(String name, Deadline deadline) {
     Branch known = catalog.view().branchNamed(name);

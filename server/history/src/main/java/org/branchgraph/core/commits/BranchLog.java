@@ -20,6 +20,7 @@ import java.util.function.LongUnaryOperator;
 import org.branchgraph.api.CommitInfo;
 import org.branchgraph.api.LogPage;
 import org.branchgraph.api.LogRequest;
+import org.branchgraph.api.Origins;
 import org.branchgraph.core.access.Tokens;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
@@ -31,6 +32,7 @@ import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
@@ -45,6 +47,7 @@ import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.view.View;
 import org.branchgraph.core.view.ViewReader;
 import org.branchgraph.core.view.Views;
+import org.jspecify.annotations.Nullable;
 
 /** Answers one call about a branch's own commits. */
 public final class BranchLog {
@@ -167,6 +170,8 @@ public final class BranchLog {
         request.getUntil() == 0
             ? views.latest(branch, deadline).stamp()
             : views.at(branch, request.getUntil(), deadline).stamp();
+    views.requireLiveAt(
+        branch, until, request.getId().isEmpty() ? Keys.ROOT : request.getId(), deadline);
     CatalogView catalogView = catalog.view();
     Branch named = Rebases.namedAt(catalogView, branch, until);
     boolean beginsEarlier =
@@ -184,12 +189,28 @@ public final class BranchLog {
 
   private LogPage withCopiedMerges(LogRequest request, long until) {
     LogPage page = read(request, until);
-    if (!request.getId().isEmpty() || !(branch.getMirror() || branch.getRestoredAt() != 0)) {
+    Branch copy = copyOfBackup();
+    if (!request.getId().isEmpty()
+        || !(branch.getMirror() || branch.getRestoredAt() != 0 || copy != null)) {
       return page;
     }
     LogRequest fixed = request.toBuilder().setUntil(until).setLimit(limitOf(request)).build();
     View view = Snapshots.view(catalog.view(), row(), until);
-    return MergeNotes.addCopied(page, fixed, row(), view, reader, deadline);
+    long own = MergeNotes.ownAfter(copy == null ? row() : copy);
+    long copied =
+        branch.getMirror()
+            ? until
+            : Math.max(branch.getRestoredAt(), copy == null ? 0 : branch.getForkedAt());
+    return MergeNotes.addCopied(page, fixed, own, copied, view, reader, deadline);
+  }
+
+  /** A branch that was restored alone is a fork of its copy, whose merges are its own. */
+  private @Nullable Branch copyOfBackup() {
+    return catalog.view().branch(branch.getParent()) instanceof Branch parent
+            && parent.getMirror()
+            && Origins.isRestoring(parent.getName().split("/", 2)[0])
+        ? parent
+        : null;
   }
 
   private static int limitOf(LogRequest request) {
@@ -215,6 +236,15 @@ public final class BranchLog {
     } else if (!branch.getMirror()) {
       views.requirePast(request.getSince());
     }
+    LogPage page = awaitCommits(request, pages);
+    long reached = page.getRest().getSince();
+    if (reached > request.getSince()) {
+      views.requireLiveAt(branch, reached, Keys.ROOT, deadline);
+    }
+    return page;
+  }
+
+  private LogPage awaitCommits(LogRequest request, JobGate pages) {
     Deadline enough = deadline.halfWithin(FOLLOW_MILLIS);
     long pause =
         POLL_MILLIS + POLL_MILLIS_PER_SHARD * catalog.view().shardsOf(branch.getId()).size();

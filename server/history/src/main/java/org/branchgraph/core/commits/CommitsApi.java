@@ -15,6 +15,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.JobGate;
 import org.branchgraph.core.view.Views;
 
@@ -46,7 +47,22 @@ public final class CommitsApi {
     } else if (!request.getId().isEmpty()) {
       Limits.checkId(request.getId());
     }
-    Branch branch = views.branch(request.getBranch(), deadline);
+    for (Branch branch = views.branch(request.getBranch(), deadline); ; ) {
+      try {
+        return page(branch, request, deadline);
+      } catch (Failure failure) {
+        // A name may have passed to another branch meanwhile.
+        Branch heir =
+            failure.kind() == NOT_FOUND ? views.branch(request.getBranch(), deadline) : branch;
+        if (heir.getId() == branch.getId()) {
+          throw failure;
+        }
+        branch = heir;
+      }
+    }
+  }
+
+  private LogPage page(Branch branch, LogRequest request, Deadline deadline) {
     BranchLog log = logs.of(branch, deadline);
     return request.getFollow()
         ? log.follow(request, pages)

@@ -97,22 +97,27 @@ public final class MergeNotes {
     return Keys.of(Keys.ROOT, Part.MERGED, NAME + id);
   }
 
+  /** The stamp up to which a copy's merges are those of its source's parents. */
+  static long ownAfter(Branch copy) {
+    return copy.hasDescent() ? copy.getDescent().getOwn(0).getAfter() : copy.getForkedAt();
+  }
+
   /**
    * Adds to a page of a log the merges that came by a sync or a restore.
    *
    * @param request with its {@code until} and its limit filled in
+   * @param own the stamp above which merges count
+   * @param until the last stamp that came as a copy
    */
   static LogPage addCopied(
       LogPage page,
       LogRequest request,
-      Branch branch,
+      long own,
+      long until,
       View view,
       ViewReader reader,
       Deadline deadline) {
-    long own =
-        branch.hasDescent() ? branch.getDescent().getOwn(0).getAfter() : branch.getForkedAt();
     long since = Math.max(own, page.hasRest() ? page.getRest().getUntil() : request.getSince());
-    long until = branch.getMirror() ? request.getUntil() : branch.getRestoredAt();
     long listed = request.getListedFrom() == 0 ? Long.MAX_VALUE : request.getListedFrom();
     NavigableMap<Long, CommitInfo> entries = new TreeMap<>();
     page.getCommitsList().forEach(commit -> entries.put(commit.getStamp(), commit));

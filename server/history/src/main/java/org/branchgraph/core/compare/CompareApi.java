@@ -198,6 +198,8 @@ public final class CompareApi {
     RevisionPage history = new RevisionPage(catalog, router, reader, request);
     List<Branch> branch = List.of(views.branch(request.getBranch(), deadline));
     Snapshot now = snapshots.latest(branch, deadline).getFirst().getSnapshot();
+    // The name may have come from an old copy of the catalog, which is current by now.
+    views.branch(now.getBranch(), deadline);
     return snapshots.reading(
         List.of(now), deadline, catalog -> history.of(Snapshots.view(catalog, now), deadline));
   }

@@ -2,6 +2,9 @@ package org.branchgraph.core.runtime;
 
 /** The cluster's time, as a stamp. It affects freshness, never isolation. Any thread may ask. */
 public interface Clock {
+  /** A clock is set by the majority of a panel of up to so many nodes. */
+  int PANEL = 5;
+
   long now();
 
   /**

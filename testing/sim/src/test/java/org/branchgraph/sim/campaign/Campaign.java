@@ -80,6 +80,7 @@ final class Campaign {
   private final Garbage garbage;
   private final List<Promise<Done>> users = new ArrayList<>();
   private List<Episode> episodes = List.of();
+  private List<Episode> waitsAfterBoots = List.of();
   private final List<Long> bootMillis = new ArrayList<>();
   private int scenarios;
   private boolean divides;
@@ -132,6 +133,7 @@ final class Campaign {
     }
     nemeses.forEach(Nemesis::stop);
     episodes = nemesis.episodes();
+    waitsAfterBoots = nemesis.waitsAfterBoots();
     bootMillis.addAll(nemesis.bootMillis());
     demandProgress();
     over = true;
@@ -342,15 +344,20 @@ final class Campaign {
             && !anotherBootedDuring(trouble.getFirst(), tx));
   }
 
-  /** Its replicas wait for the node that is away, so it is in trouble for as long. */
+  /** Its replicas wait for the node that is away, which nobody can tell from one beyond a cut. */
   private boolean anotherBootedDuring(Episode away, Recorded tx) {
     long until = Math.min(away.toMillis(), tx.answeredMillis);
     return STOP_A_NODE.contains(away.fault())
-        && bootMillis.stream().anyMatch(boot -> away.fromMillis() < boot && boot < until);
+        && (bootMillis.stream().anyMatch(boot -> away.fromMillis() < boot && boot < until)
+            || !around(tx, waitsAfterBoots).isEmpty());
   }
 
   private List<Episode> troubleAround(Recorded tx) {
-    List<Episode> trouble = new ArrayList<>(episodes);
+    return around(tx, episodes);
+  }
+
+  private static List<Episode> around(Recorded tx, List<Episode> all) {
+    List<Episode> trouble = new ArrayList<>(all);
     trouble.removeIf(
         episode ->
             episode.toMillis() < tx.beganMillis - History.WEAK_LAG_MILLIS

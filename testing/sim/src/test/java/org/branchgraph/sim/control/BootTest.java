@@ -97,17 +97,34 @@ class BootTest {
   }
 
   @Test
-  void weakReadsGoOnWhileAReplicaWaits() {
+  void weakReadsAreRefusedWhileAReplicaWaitsForANodeWithinReach() {
     Seeds.run(
-        6,
+        3,
         world -> {
           SimCluster cluster = filled(world);
           SimBranch main = cluster.client().branch("main");
-          if (world.seed() % 2 == 0) {
-            cluster.isolate(List.of(cluster.node(2)));
-          } else {
-            cluster.node(2).wipe();
+          cluster.node(2).wipe();
+          cluster.node(0).cutPower();
+          cluster.nodes().forEach(SimNode::start);
+          world.sleep(40_000);
+
+          for (SimNode node : cluster.nodes().subList(0, 2)) {
+            SimBranch there = cluster.client(node).branch(main);
+            assertThat(codeOf(() -> there.weak().get("e0"))).isEqualTo(ErrorCode.UNAVAILABLE);
+            assertThat(codeOf(() -> there.write(tx -> tx.set("e0", Map.of("v", 1)))))
+                .isEqualTo(ErrorCode.UNAVAILABLE);
           }
+        });
+  }
+
+  @Test
+  void weakReadsGoOnWhileAReplicaWaitsForANodeBeyondACut() {
+    Seeds.run(
+        3,
+        world -> {
+          SimCluster cluster = filled(world);
+          SimBranch main = cluster.client().branch("main");
+          cluster.isolate(List.of(cluster.node(2)));
           cluster.node(0).cutPower();
           cluster.nodes().forEach(SimNode::start);
           world.sleep(40_000);

@@ -22,6 +22,33 @@ import org.junit.jupiter.api.Test;
 
 class PartitionReadsTest {
   @Test
+  void twoNodesThatRestartOnTheSmallerSideServeAnOldSnapshot() {
+    Seeds.run(
+        3,
+        world -> {
+          SimSpec spec = SimSpec.of(5).withShards(1, 1).withRules(rules -> rules.setBalance(false));
+          SimCluster cluster = SimCluster.start(world, spec);
+          SimBranch main = cluster.client().branch("main");
+          main.write(tx -> tx.set("root", Map.of("level", 1)));
+          world.sleep(5000);
+          List<String> replicas = cluster.shardOf(main, "root").getReplicasList();
+          List<SimNode> side =
+              cluster.nodes().stream().filter(it -> replicas.contains(it.name())).limit(2).toList();
+          cluster.isolate(side);
+          world.sleep(10_000);
+          side.forEach(SimNode::crash);
+          side.forEach(SimNode::start);
+          world.sleep(20_000);
+
+          for (SimNode node : side) {
+            SimTransaction tx = cluster.client(node).branch(main).weak();
+            assertThat(tx.number("root", "level")).isOne();
+            assertThat(tx.snapshotAgeMillis()).isGreaterThan(5000);
+          }
+        });
+  }
+
+  @Test
   void aNodeThatRestartsWhileCutOffServesWeakReadsAsStale() {
     Stage.play(
         stage -> {

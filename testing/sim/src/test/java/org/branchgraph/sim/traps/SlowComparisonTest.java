@@ -1,6 +1,7 @@
 package org.branchgraph.sim.traps;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.sim.client.ClientError.codeOf;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,23 @@ class SlowComparisonTest {
   private record Read(long level, long ageMillis) {}
 
   private record Scene(SimCluster cluster, SimBranch main, Runnable answerInTime) {}
+
+  @Test
+  void aSilentCatalogIsNoCut() {
+    Seeds.run(
+        2,
+        world -> {
+          Scene scene = cutPower(world);
+          world.sleep(10_000);
+          scene.cluster.nodes().forEach(scene.cluster::starveOfCatalog);
+          SimBranch main = scene.cluster.client().branch(scene.main);
+
+          for (long end = world.millis() + 30_000; world.millis() < end; world.sleep(500)) {
+            assertThat(codeOf(() -> assertThat(read(main).ageMillis()).isLessThan(5000)))
+                .isIn(null, ErrorCode.UNAVAILABLE);
+          }
+        });
+  }
 
   @Test
   void weakReadsAreFreshOrRefused() {

@@ -24,6 +24,7 @@ import org.branchgraph.core.log.Member;
 import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
@@ -43,7 +44,6 @@ public final class TimeKeeper {
   private static final Method<Int64Value, ClockReading> READ =
       new Method<>("cluster.clock", Int64Value.parser(), ClockReading.parser());
 
-  private static final int PANEL = 5;
   private static final long ANSWER_MILLIS = 500;
   private static final long START_MILLIS = 2000;
   private static final long UNSETTLED_PAUSE_MILLIS = 50;
@@ -178,7 +178,7 @@ public final class TimeKeeper {
             ? Stream.of(rpc.self())
             : PlacedGroups.require(catalog.view(), CatalogMachine.GROUP).getMembersList().stream()
                 .map(Member::getNode);
-    return Stream.concat(first, others.stream()).distinct().limit(PANEL).toList();
+    return Stream.concat(first, others.stream()).distinct().limit(Clock.PANEL).toList();
   }
 
   private void consult(List<String> panel, boolean firstTry) {

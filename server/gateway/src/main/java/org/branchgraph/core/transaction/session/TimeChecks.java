@@ -24,6 +24,7 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.transaction.snapshot.Fallbacks;
 
 /**
  * Compares this node's clock with another's for each new client. A machine may have been suspended
@@ -49,9 +50,12 @@ public final class TimeChecks {
   private final Catalog catalog;
   private final Clock clock;
   private final Referrals referrals;
+  private final Fallbacks fallbacks;
   private final Batcher<Done, Verdict> rounds;
 
-  public TimeChecks(Rpc rpc, Catalog catalog, Clock clock, Referrals referrals) {
+  public TimeChecks(
+      Rpc rpc, Catalog catalog, Clock clock, Referrals referrals, Fallbacks fallbacks) {
+    this.fallbacks = fallbacks;
     this.rpc = rpc;
     this.catalog = catalog;
     this.clock = clock;
@@ -112,7 +116,8 @@ public final class TimeChecks {
     // A node that shares no shard has all that was committed on its own.
     List<String> partners = referrals.partners(catalog.view());
     Verdict second = partners.isEmpty() ? Verdict.RIGHT : ask(partners);
-    return second == Verdict.UNANSWERED && isCutOffFrom(keepers, partners)
+    return second == Verdict.UNANSWERED
+            && (isCutOffFrom(keepers, partners) || fallbacks.cannotLearnTime())
         ? Verdict.CUT_OFF
         : second;
   }

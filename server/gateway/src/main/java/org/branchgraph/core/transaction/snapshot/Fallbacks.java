@@ -11,13 +11,16 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Resumption;
 import org.branchgraph.core.catalog.Resumptions;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.ReplicaStatus;
@@ -38,7 +41,7 @@ public final class Fallbacks {
    * What the replicas within reach offer.
    *
    * @param stamp the newest that they serve; 0 if there is none
-   * @param cutOff the network, or the wait for a silent voter, is why there is no newer one
+   * @param cutOff the network is why there is no newer one
    */
   record Offer(long stamp, boolean cutOff) {}
 
@@ -66,10 +69,14 @@ public final class Fallbacks {
   private final Rpc rpc;
   private final Router router;
   private final Catalog catalog;
+  private final Clock clock;
+  private final Detours detours;
   private final Map<Integer, Promise<Poll>> recentPolls = new LinkedHashMap<>();
   private final Map<Integer, Promise<Integer>> laggards = new LinkedHashMap<>();
 
-  public Fallbacks(Rpc rpc, Router router, Catalog catalog) {
+  public Fallbacks(Rpc rpc, Router router, Catalog catalog, Clock clock) {
+    this.clock = clock;
+    detours = new Detours(router);
     this.rpc = rpc;
     this.router = router;
     this.catalog = catalog;
@@ -126,6 +133,7 @@ public final class Fallbacks {
 
   private boolean isCutOff(Poll poll, int layer) {
     return poll.cutOff()
+        || cannotLearnTime()
         || poll.answers().stream()
             .filter(ReplicaStatus::getHeldLong)
             .findAny()
@@ -133,21 +141,37 @@ public final class Fallbacks {
             .isPresent();
   }
 
+  /** Nodes that start on a small side of a cut are too few to set their clocks. */
+  public boolean cannotLearnTime() {
+    if (clock.isAgreed()) {
+      return false;
+    }
+    List<String> nodes =
+        catalog.view().rows(CatalogTable.NODES, "").values().stream()
+            .filter(node -> !node.getAbsent())
+            .map(NodeRow::getAddress)
+            .toList();
+    return 2 * nodes.stream().filter(rpc::reaches).count() <= Math.min(Clock.PANEL, nodes.size());
+  }
+
   /**
-   * Whether the comparison after a full stop lacks the catalog or one of the layer's shards. If not
-   * it is only slow, however long it has taken.
+   * Whether the comparison after a full stop lacks the catalog or one of the layer's shards, for a
+   * node that is out of reach. If not it is only slow, however long it has taken.
    */
   private boolean cannotBeCompared(int layer, long era) {
-    if (!catalog.isInReach()) {
+    CatalogView view = catalog.view();
+    if (!catalog.isInReach()
+        && (!(view.get(CatalogTable.CATALOG_GROUP, "0") instanceof Shard group)
+            || lacksMember(group))) {
       return true;
     }
-    CatalogView view = catalog.view();
     Set<Integer> awaited =
         Resumptions.last(view) instanceof Resumption last && last.getEra() == era
             ? Set.copyOf(last.getAwaitedList())
             : Set.of();
     return view.shardsOf(layer).stream()
-        .anyMatch(shard -> awaited.contains(shard.getId()) || lacksMajority(shard));
+        .anyMatch(
+            shard -> awaited.contains(shard.getId()) ? lacksMember(shard) : lacksMajority(shard));
   }
 
   /**
@@ -208,14 +232,22 @@ public final class Fallbacks {
     return new Cut(beyond, suspects.size() < shards.size());
   }
 
-  /** Whether one of the layer's first shards has its majority out of reach. */
-  public boolean lacksMajorities(int layer) {
-    return catalog.view().firstShardsOf(layer, SHARDS_SAMPLED).stream()
-        .anyMatch(this::lacksMajority);
+  /** Whether one of the layer's first shards has its majority out of reach, also by detours. */
+  public boolean lacksMajorities(int layer, Deadline deadline) {
+    List<Integer> suspects =
+        catalog.view().firstShardsOf(layer, SHARDS_SAMPLED).stream()
+            .filter(this::lacksMajority)
+            .map(Shard::getId)
+            .toList();
+    return !detours.leadToAll(suspects, deadline);
   }
 
   private boolean lacksMajority(Shard shard) {
     return 2 * unreached(shard).count() > shard.getMembersCount();
+  }
+
+  private boolean lacksMember(Shard shard) {
+    return unreached(shard).findAny().isPresent();
   }
 
   /** Whether some shard of the layer has no replica within reach. */
@@ -259,8 +291,10 @@ public final class Fallbacks {
         cutOff &= !rpc.reaches(reply.getKey());
       }
     }
+    // After a boot, one voter beyond the cut is enough to keep the shard without a leader.
     boolean waiting =
-        answers.stream().anyMatch(ReplicaStatus::getAwaitsVoter)
+        !replies.keySet().stream().allMatch(rpc::reaches)
+            && answers.stream().anyMatch(ReplicaStatus::getAwaitsVoter)
             && answers.stream().allMatch(status -> status.getLeader().isEmpty());
     return new Poll(answers, cutOff || waiting);
   }

@@ -191,7 +191,7 @@ public final class ColumnScans {
                       && Spans.ORDER.compare(inheritedLimit, ownLimit) < 0)
               ? inheritedLimit
               : ownLimit;
-      transaction.requireStillKept(view);
+      transaction.requireStillKept();
       writer.drawMemory(deadline);
       boolean arrived =
           workers.compute(

@@ -345,6 +345,8 @@ public final class ReplicaReads {
     long stamp = request.getLatest() ? leases(layer).latest() : request.getStamp();
     replica.lease().requireCovered(stamp, replica.isLeader());
     awaitSettled(layer, spans, stamp);
+    // A layer that has ended is unchanged at every later stamp, at which the name means another.
+    replica.requireLive(layer);
     replica.requireHolds(ReadWriteSet.ofReads(layer, spans));
     requireReadable(layer, spans, reads.getSince(), false);
     // A prepare that was waited for may have been decided at a higher stamp.
