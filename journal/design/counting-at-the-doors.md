@@ -18,7 +18,7 @@ Reads in any handler now count toward the call's size, so the guard can stop it,
 That is late, but a lane builds one reply at a time. What killed nodes was hundreds of finished replies that waited for their turn to be sent, so the account lasts until the calling fiber has the reply, not until the handler returns.
 A reply without room is dropped and built again. It polls for room and keeps out of the line, or its handler's own accounts would wait behind it.
 
-The door cannot see what a handler holds *while it waits*. Those that hold something for each branch reserve it by an estimate: usage, snapshots, forks, plans and arriving chunks. That much still has to be remembered.
+The door cannot see what a handler holds *while it waits*. Those that hold something for each branch reserve it by an estimate: usage, globs, forks, plans and arriving chunks. That much still has to be remembered.
 
 The night's small reads and commits go through sessions, which this does not touch. A unary call costs one more object, and a read-only reply of over 1 KiB one more serialization.
 

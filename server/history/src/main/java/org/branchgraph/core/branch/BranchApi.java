@@ -45,7 +45,7 @@ public final class BranchApi {
   /** A page ends once its labels take so much of the heap. */
   private static final int PAGE_LABEL_BYTES = 4 << 20;
 
-  /** Of the heap, for a branch in a reply, or while its shards are asked about it. */
+  /** Of the heap, for a branch in a reply. */
   private static final int BYTES_PER_BRANCH = 768;
 
   /** For a new fork's rows, on their way to the catalog and back. */
@@ -179,7 +179,6 @@ public final class BranchApi {
     // Like `status`, it is needed most when nodes are down.
     List<Branch> page =
         page(catalog.refreshIfReachable(deadline.halfWithin(REFRESH_MILLIS)), request);
-    deadline.account().reserve((long) page.size() * BYTES_PER_BRANCH, deadline);
     return UsageList.newBuilder()
         .addAllBranches(new Usage(catalog, router).of(page, deadline))
         .setCursor(cursorAfter(page))

@@ -23,6 +23,9 @@ final class Usage {
   private static final int SHARDS_AT_ONCE = 64;
   private static final long SHARD_MILLIS = 2000;
 
+  /** Of the heap, while its shards are asked about it. */
+  private static final int BYTES_PER_BRANCH = 768;
+
   private final Router router;
   private final CatalogView catalogView;
   private final WallTimes times;
@@ -35,6 +38,7 @@ final class Usage {
   }
 
   List<BranchUsage> of(List<Branch> branches, Deadline deadline) {
+    deadline.account().reserve((long) branches.size() * BYTES_PER_BRANCH, deadline);
     Map<Integer, LayerUsages.Builder> requests = new LinkedHashMap<>();
     for (Branch branch : branches) {
       BranchUsage.Builder usage =

@@ -37,8 +37,6 @@ import org.branchgraph.core.view.Views;
 
 /** Serves the Compare calls on one lane. */
 public final class CompareApi {
-  /** Of the heap, while its shards are asked for their stamps. */
-  private static final int BYTES_PER_SNAPSHOT = 512;
 
   private static final int LIMIT_DEFAULT = 10_000;
   private static final int LIMIT_MAX = 50_000;
@@ -184,7 +182,7 @@ public final class CompareApi {
 
   private SnapshotList snapshots(Caller caller, SnapshotsRequest request, Deadline deadline) {
     List<Branch> branches = snapshots.match(request.getBranchesList(), true, deadline);
-    deadline.account().reserve((long) branches.size() * BYTES_PER_SNAPSHOT, deadline);
+
     return SnapshotList.newBuilder()
         .addAllSnapshots(
             snapshots.withAncestors(

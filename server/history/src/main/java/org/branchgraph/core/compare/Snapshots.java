@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class Snapshots {
   private static final int PATTERNS_MAX = 100_000;
 
+  /** What callers hold of the heap for each branch, while its shards are asked for a stamp. */
+  private static final int BYTES_PER_MATCH = 512;
+
   /** Whole lists would add up to the square of a chain's length. */
   private static final int ANCESTORS_REPEATED_MAX = 16;
 
@@ -153,7 +156,9 @@ public final class Snapshots {
     // Only the catalog knows all that a glob matches.
     CatalogView current =
         currentAbout(named.size() == patterns.size() ? named : List.of(), deadline);
-    return new NameSearch(current, deadline).match(patterns, mirrors);
+    List<Branch> matched = new NameSearch(current, deadline).match(patterns, mirrors);
+    deadline.account().reserve((long) matched.size() * BYTES_PER_MATCH, deadline);
+    return matched;
   }
 
   /** One stamp for all but mirrors, with every commit acknowledged before the call. */

@@ -18,6 +18,7 @@ import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.ListBranchesRequest;
+import org.branchgraph.api.SettingsGrpc;
 import org.branchgraph.api.SyncSourceGrpc;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Footprint;
@@ -67,9 +68,12 @@ class CallMemoryTest {
                 .hasSizeGreaterThanOrEqualTo(5)
                 .allMatch(each -> weightOfReply(hasty, each) == 0);
             assertThat(weightOfReply(hasty, ClusterGrpc.getGetStatusMethod())).isPositive();
+            // Its reply is small, but it holds something for each branch while it waits.
+            assertThat(weightOfReply(hasty, SettingsGrpc.getListQuotasMethod())).isZero();
           }
 
           assertThat(large).allMatch(each -> weightOfReply(hasty, each) > 0);
+          assertThat(weightOfReply(hasty, SettingsGrpc.getListQuotasMethod())).isPositive();
           methods.forEach(each -> weightOfReply(hasty, each));
           site.world.sleep(5000);
           assertThat(heap.heldBytes()).isLessThan(MIB);
