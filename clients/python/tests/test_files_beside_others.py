@@ -215,6 +215,14 @@ def test_history_has_each_files_own_size_and_hash(branch: Branch) -> None:
     assert states[0].content_hash != states[1].content_hash
 
 
+@pytest.mark.xfail(strict=True, reason="a history leaves out links, and so an array's chunks")
+def test_history_has_a_commit_that_wrote_only_chunks(branch: Branch) -> None:
+    write(branch, 0)
+    with branch.transaction() as tx:
+        array(tx)[:2] = 9
+    assert tx.stamp in [each.stamp for each in branch.history("results")]
+
+
 @pytest.mark.parametrize("other_side", [0, 1])
 def test_equal_bytes_are_equal_however_they_are_stored(branch: Branch, other_side: int) -> None:
     with branch.open("dem", "wb") as file:
@@ -250,21 +258,23 @@ def test_lengths_conflict_across_groups_and_in_zarr_2(
     assert tree.sizes["hour"] == 6
 
 
+@pytest.mark.parametrize("length", [3, 200_000])
 @pytest.mark.parametrize("last_hour", [3, 9])
 def test_the_time_in_a_gzip_header_is_no_difference(
-    db: Database, branch: Branch, last_hour: int
+    db: Database, branch: Branch, last_hour: int, length: int
 ) -> None:
     forks = branch.fork_many([branch.name + "-a", branch.name + "-b"])
     for time, (fork, last) in enumerate(zip(forks, (3, last_hour), strict=True)):
-        hours = np.array([1, 2, last])
+        hours = np.append(np.random.default_rng(0).integers(1 << 62, size=length - 1), last)
         with fork.transaction() as tx:
-            data = xarray.Dataset({"q": ("hour", [1.0] * 3)}, {"hour": hours})
-            data.to_zarr(tx.store("results"), encoding={"hour": {"compressors": [GzipCodec()]}})
+            data = xarray.Dataset({"q": ("hour", [1.0] * length)}, {"hour": hours})
+            encoding = {"hour": {"compressors": [GzipCodec()], "chunks": [length]}}
+            data.to_zarr(tx.store("results"), encoding=encoding)
             chunk = gzip.compress(hours.tobytes(), mtime=time + 1)
             TransactionKeys(tx, "results").write("hour/c/0", chunk)
     assert forks[0].merge_into(forks[1], dry_run=True).conflict_count == (last_hour != 3)
     with nullcontext() if last_hour == 3 else pytest.raises(InvalidArgument, match="differ"):
-        assert xarray.open_zarr(db.store(forks, "results"), chunks=None).q.shape == (2, 3)
+        assert xarray.open_zarr(db.store(forks, "results"), chunks=None).q.shape == (2, length)
 
 
 def test_a_chunk_counts_as_one_edit(branch: Branch) -> None:

@@ -8,7 +8,7 @@
 
 **Fix.** If the ids differ and the array uses gzip, the bytes are compared without those times.
 
-**Cost.** Reading such chunks. A merge still tells them apart above 1 MiB, and so does either under a further checksum codec.
+**Cost.** Reading such chunks. They still differ if a checksum codec follows gzip.
 
 **What else was considered or tried.** Clearing the time as a chunk is written would be cheaper. But a store must return the bytes that it was given, and it would not help what is stored already.
 

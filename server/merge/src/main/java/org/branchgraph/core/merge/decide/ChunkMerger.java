@@ -277,8 +277,7 @@ final class ChunkMerger {
       List<String> one, MergeSide side, List<String> other, MergeSide itsSide) {
     return one.size() == 1
         && other.size() == 1
-        && GzipChunks.haveEqualValues(
-            side.content(one.getFirst()), itsSide.content(other.getFirst()));
+        && new GzipChunks(side, itsSide).haveEqualValues(one.getFirst(), other.getFirst());
   }
 
   private boolean takes(String id, String slot, Row row, EntityState theirs, ArrayChoices choices) {
