@@ -10,4 +10,4 @@
 
 **Cost.** None for a sound file, whose top chunk is read anyway.
 
-**Test.** `test_setting_all_props_leaves_a_file_whole`, `test_a_file_with_another_size_than_its_chunks_is_refused` and `test_an_old_node_does_not_pass_the_note_off_as_the_file`.
+**Test.** `test_setting_all_props_leaves_a_file_whole`, `test_a_file_cannot_get_another_size_than_its_chunks` and `test_an_old_node_does_not_pass_the_note_off_as_the_file`.
