@@ -10,7 +10,7 @@ from itertools import islice
 from typing import TYPE_CHECKING, Any, TypeVar, cast
 
 from branchgraph import _changes, _data, _values
-from branchgraph._errors import InvalidArgument, NotFound, Unavailable
+from branchgraph._errors import InvalidArgument, Unavailable
 from branchgraph._result import NEEDS_NEWER_NODES, Scan
 from branchgraph._result import Result as Result
 from branchgraph._spool import Page
@@ -262,8 +262,12 @@ class Many:
         return result
 
     def _require_unchanged(self) -> None:
-        """Those that were read first may have gone since."""
-        present = {branch._ref for branch in self.branches[0]._database.branches()}
+        """Those that were read first may have gone since.
+
+        A query across them ends with that check, and unlike a listing it gets by in a cut.
+        """
+        nothing = request("RETURN 1 LIMIT 0", None)
         for branch in self.branches:
-            if branch._ref not in present:
-                raise NotFound(f"branch {branch.name!r} was deleted or rebased during the scan")
+            route = branch._route
+            nothing.query.across.add(branch=route.branch, generation=route.generation)
+        list(self._on(nothing, self.branches[0]))

@@ -1,14 +1,12 @@
 package org.branchgraph.client;
 
 import com.google.common.collect.AbstractIterator;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -119,15 +117,13 @@ final class BranchesQuery extends AbstractIterator<List<@Nullable Object>> {
     return Collections.unmodifiableList(row);
   }
 
-  /** Those that were read first may have gone since. */
+  /**
+   * Those that were read first may have gone since. A query across them ends with that check, and
+   * unlike a listing it gets by in a cut.
+   */
   private void requireUnchanged() {
-    Set<String> present =
-        new HashSet<>(Lists.transform(all.get(0).database().branches(), Branch::ref));
-    for (Branch branch : all) {
-      if (!present.contains(branch.ref())) {
-        throw new NotFoundException(
-            "branch '" + branch.name() + "' was deleted or rebased during the scan");
-      }
+    try (QueryResult nothing = all.get(0).query(query.readingNothing(all))) {
+      nothing.forEach(row -> {});
     }
   }
 

@@ -138,6 +138,12 @@ public final class Query {
         branches.stream().map(Branch::name).toList());
   }
 
+  /** A query on the same terms, which only fails if one of these branches has gone. */
+  Query readingNothing(List<Branch> branches) {
+    var nothing = new Query(of("RETURN 1 LIMIT 0").request, isolation, null, timeout, false);
+    return new Query(nothing.on(branches).request, isolation, when, timeout, false);
+  }
+
   /** Has the query refused if it has a clause that writes. */
   public Query readOnly() {
     return new Query(

@@ -86,7 +86,7 @@ public final class Transaction extends Bag.Member {
   private long committedAt;
   private Caller author = Caller.SYSTEM;
   private String message;
-  private long mirrorAgeMillis;
+  private long otherAgeMillis;
   private long ownLastAtCommit;
   private final RequestBudget requestBudget;
 
@@ -160,11 +160,19 @@ public final class Transaction extends Bag.Member {
   }
 
   public long snapshotAgeMillis() {
-    return snapshot instanceof WeakSnapshot weak ? weak.ageMillis() : mirrorAgeMillis;
+    return snapshot instanceof WeakSnapshot weak
+        ? Math.max(weak.ageMillis(), otherAgeMillis)
+        : otherAgeMillis;
   }
 
-  void setMirrorAge(long millis) {
-    mirrorAgeMillis = millis;
+  /** For what it shows without a weak snapshot of its own: a mirror, or other branches. */
+  public void noteAge(long millis) {
+    otherAgeMillis = Math.max(otherAgeMillis, millis);
+  }
+
+  /** Its client's terms, such as freshness, for a reader of another branch. */
+  public Begin.Builder termsForAnotherBranch() {
+    return begin.toBuilder().clearAfter().clearResumes().clearHeldBack().clearStampOnDemand();
   }
 
   /** One page of live records for each span, with this transaction's own writes. */

@@ -255,7 +255,7 @@ public final class Transactions {
       views.requireIssued(branch, begin.getOwnLast(), deadline);
     }
     Transaction transaction = open(branch, begin, kind, deadline);
-    transaction.setMirrorAge(mirrorAgeMillis);
+    transaction.noteAge(mirrorAgeMillis);
     return transaction;
   }
 

@@ -4,13 +4,13 @@ import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
-import java.util.ArrayDeque;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -48,9 +48,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The branches that one query reads together, each in a transaction of its own. The work goes on
  * between the client's requests, so the timeout holds for each branch and each page.
+ *
+ * <p>A few branches begin before their turn, which must never make the query fail. So they get
+ * little time and memory, and only a branch that fails by itself ends the query.
  */
 final class BranchSet implements Branches {
   private static final int AT_ONCE = 6;
+
+  /** A branch may hold this part of the heap before its turn. */
+  private static final int EARLY_SHARE = 32;
 
   final Meter meter;
   private final Queries shared;
@@ -94,7 +100,8 @@ final class BranchSet implements Branches {
 
   /** Gives the work that follows a whole timeout. */
   void renew() {
-    deadline = lane.deadline(timeoutMillis).abandonedWhen(() -> closed);
+    Deadline whole = lane.deadline(timeoutMillis).abandonedWhen(() -> closed);
+    deadline = host.transaction().mayReadElsewhere() ? whole.endingAtCut() : whole;
     open.forEach(Open::renew);
   }
 
@@ -105,52 +112,102 @@ final class BranchSet implements Branches {
 
   @Override
   public <T> Iterator<T> each(int ahead, Function<Member, Iterator<T>> items) {
-    return new AbstractIterator<>() {
-      private final Deque<Begun<T>> begun = new ArrayDeque<>();
-      private int next;
-      private int atOnce = 1;
-      private Iterator<T> current = Collections.emptyIterator();
-      private @Nullable Open member;
-
-      @Override
-      protected @Nullable T computeNext() {
-        while (!current.hasNext()) {
-          if (member != null) {
-            member.requireWhole();
-            member.close();
-          }
-          renew();
-          while (begun.size() < atOnce && next < branches.size()) {
-            begun.add(begin(next++, ahead, items));
-          }
-          if (begun.isEmpty()) {
-            return endOfData();
-          }
-          member = begun.element().member();
-          current = begun.remove().items().await().get();
-          // A LIMIT may need only the first, and what they share is read only once.
-          atOnce = Math.min(AT_ONCE, 2 * atOnce);
-        }
-        T item = current.next();
-        Invariants.present(member, "a branch").requireWhole();
-        return item;
-      }
-    };
+    return new Turns<>(ahead, items);
   }
 
   private record Begun<T>(Open member, Promise<Supplier<Iterator<T>>> items) {}
 
-  private <T> Begun<T> begin(int index, int ahead, Function<Member, Iterator<T>> items) {
-    Open member = new Open(index);
-    return new Begun<>(
-        member,
-        spawn(
-            () -> {
-              member.begin();
-              Iterator<T> all = items.apply(member);
-              List<T> first = Lists.newArrayList(Iterators.limit(all, ahead));
-              return Iterators.concat(Iterators.consumingIterator(first.iterator()), all);
-            }));
+  /** One pass over the branches. */
+  private final class Turns<T> extends AbstractIterator<T> {
+    private final int ahead;
+    private final Function<Member, Iterator<T>> items;
+
+    /** Those that have begun before their turn, by their indexes. */
+    private final Map<Integer, Begun<T>> early = new TreeMap<>();
+
+    private int turn = -1;
+    private int atOnce = 1;
+    private int aloneUntil;
+    private Iterator<T> current = Collections.emptyIterator();
+    private @Nullable Open member;
+
+    Turns(int ahead, Function<Member, Iterator<T>> items) {
+      this.ahead = ahead;
+      this.items = items;
+    }
+
+    @Override
+    protected @Nullable T computeNext() {
+      while (!current.hasNext()) {
+        if (member != null) {
+          member.requireWhole();
+          member.close();
+        }
+        renew();
+        if (++turn == branches.size()) {
+          return endOfData();
+        }
+        current = takeTurn();
+        // A LIMIT may need only the first, and what they share is read only once.
+        atOnce = turn < aloneUntil ? 1 : Math.min(AT_ONCE, 2 * atOnce);
+      }
+      T item = current.next();
+      Invariants.present(member, "a branch").requireWhole();
+      return item;
+    }
+
+    private Iterator<T> takeTurn() {
+      boolean isAlone = atOnce == 1 && early.isEmpty();
+      Begun<T> begun = early.containsKey(turn) ? early.remove(turn) : begin(turn);
+      member = begun.member();
+      member.hasTurn = true;
+      member.renew();
+      for (int index = turn + 1; index < Math.min(branches.size(), turn + atOnce); index++) {
+        if (!early.containsKey(index)) {
+          early.put(index, begin(index));
+        }
+      }
+      try {
+        return begun.items().await().get();
+      } catch (Failure | QueryError refusal) {
+        if (isAlone || closed) {
+          throw refusal;
+        }
+        // None of its items has been used.
+        begun.member().close();
+        goOnAlone();
+        return takeTurn();
+      }
+    }
+
+    /** For so many turns that little work is done in vain, if it happens every time. */
+    private void goOnAlone() {
+      early.values().forEach(begun -> begun.member().close());
+      early.clear();
+      atOnce = 1;
+      aloneUntil = 4 * (turn + 1);
+      renew();
+    }
+
+    private Begun<T> begin(int index) {
+      Open branch = new Open(index, index == turn);
+      return new Begun<>(branch, spawn(() -> firstItems(branch)));
+    }
+
+    private Iterator<T> firstItems(Open branch) {
+      try {
+        branch.begin();
+        Iterator<T> all = items.apply(branch);
+        List<T> first = Lists.newArrayList(Iterators.limit(all, ahead));
+        branch.requireWanted();
+        return Iterators.concat(Iterators.consumingIterator(first.iterator()), all);
+      } catch (Failure | QueryError refusal) {
+        if (!branch.hasTurn && !branch.ended) {
+          goOnAlone();
+        }
+        throw refusal;
+      }
+    }
   }
 
   /** For the end of the result. Throws if any branch has been deleted or rebased by now. */
@@ -180,35 +237,38 @@ final class BranchSet implements Branches {
     private final Account reads = host.account().forRequest();
     private final Account lasting = host.account().forRequest();
     private @Nullable SnapshotReader snapshot;
+    private boolean hasTurn;
     private boolean ended;
+    private boolean isReleased;
 
-    Open(int index) {
+    Open(int index, boolean hasTurn) {
       this.index = index;
+      this.hasTurn = hasTurn;
       open.add(this);
     }
 
     void begin() {
       QueryBranch branch = branches.get(index);
       Begin begin =
-          Begin.newBuilder()
+          host.transaction()
+              .termsForAnotherBranch()
               .setBranch(branch.getBranch())
               .setGeneration(branch.getGeneration())
               .setAt(stamps[index] == 0 ? branch.getAt() : stamps[index])
               .setOwnLast(branch.getOwnLast())
-              .setStrong(host.transaction().isStrong())
               .setSteady(true)
               .setSkipsQueues(true)
               .build();
       Transactions transactions = shared.parts().transactions();
-      Transaction transaction =
-          transactions.begin(begin, Transaction.Kind.READER, deadline.chargedTo(reads));
+      Transaction transaction = transactions.begin(begin, Transaction.Kind.READER, ownDeadline());
       transaction.keepOn(lasting);
       BatchReader reader = new BatchReader(transaction, new GraphReader(transactions, transaction));
       snapshot = new SnapshotReader(transaction, reader, host.account(), shared);
       if (ended) {
         close();
-        throw Failure.Kind.UNAVAILABLE.because("the query has ended");
       }
+      requireWanted();
+      renew();
       transaction.lookForCut();
       transaction.holdStill();
     }
@@ -219,7 +279,26 @@ final class BranchSet implements Branches {
 
     void renew() {
       if (snapshot != null) {
-        snapshot.transaction.setDeadline(deadline.chargedTo(reads));
+        snapshot.transaction.setDeadline(ownDeadline());
+      }
+    }
+
+    /** One that is early gives up while the branch whose turn it is still has time. */
+    private Deadline ownDeadline() {
+      Deadline own = hasTurn ? deadline : deadline.halfWithin(timeoutMillis);
+      return own.abandonedWhen(this::isUnwanted).chargedTo(reads);
+    }
+
+    private boolean isUnwanted() {
+      return ended
+          || (!hasTurn
+              && snapshot != null
+              && snapshot.heldBytes() > shared.heapBytes / EARLY_SHARE);
+    }
+
+    void requireWanted() {
+      if (isUnwanted()) {
+        throw Failure.Kind.UNAVAILABLE.because("the query has ended");
       }
     }
 
@@ -228,6 +307,7 @@ final class BranchSet implements Branches {
       Transaction transaction = snapshot().transaction;
       transaction.pinSnapshot();
       stamps[index] = transaction.snapshot();
+      host.transaction().noteAge(transaction.snapshotAgeMillis());
       transaction.layers().requireUnerased();
       Quarantine.requireWhole(transaction.branch(), transaction.snapshot());
     }
@@ -280,7 +360,8 @@ final class BranchSet implements Branches {
     void close() {
       ended = true;
       open.remove(this);
-      if (snapshot != null) {
+      if (snapshot != null && !isReleased) {
+        isReleased = true;
         snapshot.close();
         shared.parts().transactions().end(snapshot.transaction);
       }

@@ -48,6 +48,7 @@ final class MissingNames {
     transaction.holdStill();
     return new AbstractIterator<>() {
       private @Nullable Span rest = Spans.all();
+      private final Set<String> inHeader = new LinkedHashSet<>();
 
       @Override
       protected @Nullable Page computeNext() {
@@ -57,7 +58,10 @@ final class MissingNames {
         Page page = transaction.read(List.of(narrowed(rest)), PAGE_RECORDS, false).getFirst();
         for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
           meter.tick(4);
-          note(record);
+          note(record, inHeader);
+        }
+        if (page.isLast()) {
+          endEntity(inHeader);
         }
         rest = page.isLast() ? null : rest.startingAt(page.getResume());
         return Pages.EMPTY;
@@ -73,16 +77,22 @@ final class MissingNames {
         : span;
   }
 
-  private void note(PageCursor record) {
+  /**
+   * @param inHeader the props that the present entity was created with, and may still have
+   */
+  private void note(PageCursor record, Set<String> inHeader) {
     switch (record.part()) {
       case HEADER -> {
+        endEntity(inHeader);
         PackedHeader header = Records.packedHeader(record.value());
         found(GraphName.Kind.LABEL, header.getType());
-        header.getPropsList().forEach(prop -> found(GraphName.Kind.PROP, prop.getName()));
+        header.getPropsList().forEach(prop -> inHeader.add(prop.getName()));
       }
       case PROP -> {
+        String name = Keys.rest(record.key()).getFirst();
+        inHeader.remove(name);
         if (!record.value().isEmpty()) {
-          found(GraphName.Kind.PROP, Keys.rest(record.key()).getFirst());
+          found(GraphName.Kind.PROP, name);
         }
       }
       case OUT -> {
@@ -92,6 +102,11 @@ final class MissingNames {
       }
       default -> {}
     }
+  }
+
+  private void endEntity(Set<String> inHeader) {
+    inHeader.forEach(name -> found(GraphName.Kind.PROP, name));
+    inHeader.clear();
   }
 
   private void found(GraphName.Kind kind, String name) {

@@ -44,6 +44,10 @@ final class SnapshotReader {
         bytes -> QueryError.checking(() -> account.keep(bytes)));
   }
 
+  long heldBytes() {
+    return account.used();
+  }
+
   void close() {
     remote.close();
     account.close();

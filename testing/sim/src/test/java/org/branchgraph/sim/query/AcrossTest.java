@@ -313,7 +313,7 @@ class AcrossTest {
     }
   }
 
-  private static List<QueryPage> pages(SimTransaction tx, Query.Builder query) {
+  static List<QueryPage> pages(SimTransaction tx, Query.Builder query) {
     List<QueryPage> pages = new ArrayList<>();
     do {
       pages.add(tx.send(Request.newBuilder().setQuery(query).setLast(true)).getQuery());
@@ -323,7 +323,7 @@ class AcrossTest {
     return pages;
   }
 
-  private static List<List<Object>> rows(List<QueryPage> pages) {
+  static List<List<Object>> rows(List<QueryPage> pages) {
     List<List<Object>> rows = new ArrayList<>();
     for (CellBatch batch :
         pages.stream().flatMap(page -> page.getBatchesList().stream()).toList()) {

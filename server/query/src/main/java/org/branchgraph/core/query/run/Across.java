@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.branchgraph.api.CellBatch;
 import org.branchgraph.core.query.error.Position;
 import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.query.function.Functions;
 import org.branchgraph.core.query.plan.QueryPlan;
 import org.branchgraph.core.query.plan.QueryPlanner;
 import org.branchgraph.core.query.plan.Step;
@@ -52,11 +53,8 @@ final class Across {
   Across(QueryPlan plan, Branches branches, Context joint) {
     this.branches = branches;
     this.joint = joint;
-    List<Step> steps = plan.steps();
-    int cut = 0;
-    while (cut < steps.size() && !comparesRows(steps.get(cut))) {
-      cut++;
-    }
+    List<Step> steps = withSortKeysDrawnOnce(plan.steps());
+    int cut = cutOf(steps);
     own = steps.subList(0, cut);
     switch (cut < steps.size() ? steps.get(cut) : null) {
       case Step.Union union -> {
@@ -102,6 +100,35 @@ final class Across {
             RowLayout.EMPTY,
             layout,
             joint);
+  }
+
+  /** The index of the first step that compares rows, or else the number of steps. */
+  private static int cutOf(List<Step> steps) {
+    return (int) steps.stream().takeWhile(step -> !comparesRows(step)).count();
+  }
+
+  /** Rows are sorted in their branch and again where they meet, and must keep a random key. */
+  private static List<Step> withSortKeysDrawnOnce(List<Step> steps) {
+    int cut = cutOf(steps);
+    if (cut == steps.size() || !(steps.get(cut) instanceof Step.Order order)) {
+      return steps;
+    }
+    List<Clause.Item> drawn = new ArrayList<>();
+    List<Clause.SortKey> keys = new ArrayList<>();
+    for (Clause.SortKey key : order.keys()) {
+      Expr value = key.value();
+      if (Functions.varies(value)) {
+        drawn.add(new Clause.Item(value, VariableNames.hidden("drawn" + drawn.size())));
+        value = new Expr.Variable(drawn.getLast().name(), value.at());
+      }
+      keys.add(new Clause.SortKey(value, key.descending()));
+    }
+    List<Step> changed = new ArrayList<>(steps);
+    if (!drawn.isEmpty()) {
+      changed.set(cut, new Step.Order(keys, order.skip(), order.limit(), order.afterWrites()));
+      changed.add(cut, new Step.Compute(drawn));
+    }
+    return changed;
   }
 
   private static boolean comparesRows(Step step) {
@@ -291,7 +318,7 @@ final class Across {
         // The state of such an aggregate does not say what it has seen.
         Set<Expr> kept =
             step.aggregates().stream()
-                .filter(call -> !call.name().equals("count"))
+                .filter(call -> !call.distinct() && !call.name().equals("count"))
                 .map(call -> call.arguments().getFirst())
                 .collect(Collectors.toSet());
         return Iterators.transform(

@@ -32,8 +32,12 @@ final class AggregationGroups {
     Formulas(List<Expr> keys, List<Expr.Call> calls, Context context, RowLayout input) {
       this.keys = context.compileKeys(keys, input);
       for (Expr.Call call : calls) {
-        aggregates.add(
-            new Aggregate(call, Aggregates.of(call), context.compile(call.arguments(), input)));
+        // One value stands for all that equal it, as a key does. A count shows none of them.
+        List<Formula> arguments =
+            call.distinct() && !call.name().equals("count")
+                ? context.compileKeys(call.arguments(), input)
+                : context.compile(call.arguments(), input);
+        aggregates.add(new Aggregate(call, Aggregates.of(call), arguments));
       }
     }
 
