@@ -21,8 +21,23 @@ import org.junit.jupiter.api.io.TempDir;
 class ExportedParquetTest {
   private static final List<String> NAMES =
       List.of(
-          "km", "Km", "a.b", "id", "type", "key", "props", "kept", "~props", "~kept", "$bytes",
-          "x:int", " é");
+          "km",
+          "Km",
+          "a.b",
+          "id",
+          "type",
+          "key",
+          "props",
+          "kept",
+          "~props",
+          "~kept",
+          "$bytes",
+          "x:int",
+          " é",
+          ":LABEL",
+          "~cells",
+          "ID",
+          "__index_level_0__");
 
   private static final List<Object> SCALARS =
       List.of(
@@ -49,13 +64,23 @@ class ExportedParquetTest {
   @Test
   void randomGraphsComeBackExactly() throws IOException {
     for (int seed = 0; seed < Integer.getInteger("sim.seeds", 40); seed++) {
-      assertThat(readBack(seed, ".parquet"))
+      assertThat(readBack(seed, 0, ".parquet"))
           .as("seed %s", seed)
-          .isEqualTo(readBack(seed, ".jsonl"));
+          .isEqualTo(readBack(seed, 0, ".jsonl"));
     }
   }
 
-  private List<String> readBack(int seed, String extension) throws IOException {
+  @Test
+  void soDoWideOnes() throws IOException {
+    for (int seed = 0; seed < 2; seed++) {
+      assertThat(readBack(seed, 1100, ".parquet")).isEqualTo(readBack(seed, 1100, ".jsonl"));
+    }
+  }
+
+  /**
+   * @param days how many further props each entity has
+   */
+  private List<String> readBack(int seed, int days, String extension) throws IOException {
     var options = new ImportOptions();
     options.entities = List.of(dir.resolve("entities" + extension));
     options.links = List.of(dir.resolve("links" + extension));
@@ -67,13 +92,13 @@ class ExportedParquetTest {
         var links = new JsonLinesWriter(options.links.getFirst(), true)) {
       for (int i = 0; i < count; i++) {
         ByteString content = ByteString.copyFromUtf8(pick(List.of("", "", "text"), random));
+        Map<String, Object> props = props(pool, random);
+        for (int day = 0; day < days; day++) {
+          props.put("day" + day, day % 7 == 0 ? List.of(pick(pool, random)) : pick(pool, random));
+        }
         entities.write(
             new Entity(
-                "0" + i,
-                pick(List.of("", "Reach"), random),
-                props(pool, random),
-                content,
-                random.nextBoolean()));
+                "0" + i, pick(List.of("", "Reach"), random), props, content, random.nextBoolean()));
         List<Link.Origin> origins =
             random.nextBoolean() ? List.of() : List.of(new Link.Origin("t", "r"));
         links.write(

@@ -24,11 +24,12 @@ import org.jspecify.annotations.Nullable;
  * links/0007/part-00.jsonl ...
  * marks/JOB/0007/00 ...                            a piece is on disk, with these counts and sizes
  * marks/JOB/0007.done                              all of them are
+ * marks/JOB/columns/0 ...                          for Parquet, see {@link ExportSurvey}
  * </pre>
  *
- * <p>No two parts write one file, so they may share the folder, or have their folders copied
- * together later. JOB names the snapshot and the number of parts, so a mix of two exports shows
- * either way.
+ * <p>No two parts write one file differently, so they may share the folder, or have their folders
+ * copied together later. JOB names the snapshot and the number of parts, so a mix of two exports
+ * shows either way.
  */
 public final class ExportFolder {
   public static final int PIECES = 64;
@@ -174,6 +175,10 @@ public final class ExportFolder {
 
   Path pieceMark(int piece) {
     return job.resolve(part, String.format(Locale.ROOT, "%02d", piece));
+  }
+
+  Path survey() {
+    return job.resolve("columns");
   }
 
   public Path doneMark() {

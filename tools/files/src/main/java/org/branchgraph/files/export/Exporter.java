@@ -89,6 +89,8 @@ public final class Exporter {
                 });
         entities.finish();
         links.finish();
+        entities.remark().ifPresent(progress::note);
+        links.remark().ifPresent(progress::note);
         // A crash must not leave an earlier export's links beside these entities.
         Files.deleteIfExists(dir.resolve("links" + format.extension));
         return new Result(entities.publish(), links.publish(), stamp);

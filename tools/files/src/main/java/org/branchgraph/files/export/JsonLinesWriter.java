@@ -8,9 +8,12 @@ import java.nio.channels.Channels;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
 import org.branchgraph.files.values.JsonValues;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes entities or links to a file that gets its name only once it is whole. If that name is of a
@@ -18,9 +21,14 @@ import org.branchgraph.files.values.JsonValues;
  */
 public final class JsonLinesWriter implements AutoCloseable {
   private final PartialFile file;
-  private final boolean links;
   private final JsonGenerator json;
-  private boolean converts;
+
+  /** Present if it is to find the columns of a Parquet file itself. */
+  private final @Nullable ExportSchema schema;
+
+  /** Present until a Parquet file has been written. */
+  private @Nullable Supplier<ExportedParquet> table;
+
   private long count;
 
   public JsonLinesWriter(Path path) throws IOException {
@@ -28,25 +36,52 @@ public final class JsonLinesWriter implements AutoCloseable {
   }
 
   public JsonLinesWriter(Path path, boolean links) throws IOException {
-    this.links = links;
+    this(
+        path,
+        path.toString().endsWith(Exporter.Format.PARQUET.extension)
+            ? new ExportSchema(links)
+            : null,
+        null);
+  }
+
+  /**
+   * For one of several files.
+   *
+   * @param table null for JSON Lines
+   */
+  JsonLinesWriter(Path path, @Nullable ExportedParquet table) throws IOException {
+    this(path, null, table);
+  }
+
+  private JsonLinesWriter(Path path, @Nullable ExportSchema schema, @Nullable ExportedParquet given)
+      throws IOException {
+    this.schema = schema;
+    table = schema != null ? schema::table : given != null ? () -> given : null;
     file = new PartialFile(path);
-    converts = path.toString().endsWith(Exporter.Format.PARQUET.extension);
     json =
         JsonValues.JSON.createGenerator(
-            converts ? Channels.newOutputStream(file.scratch()) : file.stream());
+            table != null ? Channels.newOutputStream(file.scratch()) : file.stream());
+  }
+
+  /** What to tell the user about the file. */
+  Optional<String> remark() {
+    return Optional.ofNullable(schema).flatMap(ExportSchema::remark);
   }
 
   /** Makes it durable. No line may follow. */
   synchronized void finish() throws IOException {
     json.flush();
-    if (converts) {
-      ExportedParquet.convert(file.scratch(), links, file.stream());
-      converts = false;
+    if (table != null) {
+      table.get().convert(file.scratch(), file.stream());
+      table = null;
     }
     file.makeDurable();
   }
 
   public void write(Entity entity) {
+    if (schema != null) {
+      schema.note(entity);
+    }
     List<Object> fields =
         Lists.newArrayList("id", entity.id(), "type", entity.type(), "props", entity.props());
     fields.addAll(entity.content().isEmpty() ? List.of() : List.of("content", entity.content()));
@@ -55,6 +90,9 @@ public final class JsonLinesWriter implements AutoCloseable {
   }
 
   public void write(Link link) {
+    if (schema != null) {
+      schema.note(link);
+    }
     List<Object> fields = Lists.newArrayList("source", link.source(), "type", link.type());
     fields.addAll(List.of("target", link.target(), "key", link.key(), "props", link.props()));
     if (!link.origins().isEmpty()) {

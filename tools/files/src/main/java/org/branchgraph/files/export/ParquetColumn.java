@@ -6,7 +6,9 @@ import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.DOUBLE;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT64;
 
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -71,6 +73,23 @@ final class ParquetColumn {
       list.forEach(items()::note);
     }
     return this;
+  }
+
+  /** How many values of each sort it has, and then the same of their items if there are any. */
+  List<Object> notes() {
+    List<Object> notes = new ArrayList<>(Longs.asList(counts));
+    if (items != null) {
+      notes.add(items.notes());
+    }
+    return notes;
+  }
+
+  /** Takes another's {@link #notes}, which are enough for {@link #typeForMost}. */
+  void add(List<?> notes) {
+    Arrays.setAll(counts, i -> counts[i] + (Long) notes.get(i));
+    if (notes.getLast() instanceof List<?> ofItems) {
+      items().add(ofItems);
+    }
   }
 
   private ParquetColumn items() {

@@ -1,8 +1,12 @@
 package org.branchgraph.files.export;
 
+import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT64;
+
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.List;
+import java.util.Map;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.hadoop.ParquetWriter;
@@ -11,6 +15,8 @@ import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.OutputFile;
 import org.apache.parquet.io.PositionOutputStream;
 import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.Type;
+import org.branchgraph.files.values.JsonValues;
 
 /** Where Apache's Parquet library writes a file. It leaves the stream open. */
 public final class ParquetOutput extends PositionOutputStream implements OutputFile {
@@ -36,7 +42,34 @@ public final class ParquetOutput extends PositionOutputStream implements OutputF
   }
 
   static ParquetWriter<Group> compressed(MessageType schema, OutputStream out) throws IOException {
-    return plain(schema, out).withCompressionCodec(CompressionCodecName.SNAPPY).build();
+    return plain(schema, out)
+        .withCompressionCodec(CompressionCodecName.SNAPPY)
+        .withExtraMetaData(notesForPandas(schema))
+        .build();
+  }
+
+  /** Without them, pandas turns a column of integers into doubles if it has a gap. */
+  private static Map<String, String> notesForPandas(MessageType schema) {
+    List<Map<String, String>> integers =
+        schema.getFields().stream()
+            .filter(it -> it.isPrimitive() && it.asPrimitiveType().getPrimitiveTypeName() == INT64)
+            .map(Type::getName)
+            .map(
+                name ->
+                    Map.of(
+                        "name",
+                        name,
+                        "field_name",
+                        name,
+                        "pandas_type",
+                        "int64",
+                        "numpy_type",
+                        "Int64"))
+            .toList();
+    return integers.isEmpty()
+        ? Map.of()
+        : Map.of(
+            "pandas", JsonValues.format(Map.of("index_columns", List.of(), "columns", integers)));
   }
 
   @Override

@@ -21,6 +21,7 @@ import org.branchgraph.files.Progress;
 import org.branchgraph.files.Retry;
 import org.branchgraph.files.export.Exporter.Result;
 import org.branchgraph.pump.Workers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one part of a snapshot: the entities in a range of hashes, with their outgoing links.
@@ -36,6 +37,10 @@ public final class PartExporter {
   private final long stamp;
   private final Part part;
   private final ExportFolder folder;
+
+  // Absent for JSON Lines.
+  private @Nullable ExportedParquet entityTable;
+  private @Nullable ExportedParquet linkTable;
 
   private PartExporter(Branch branch, long stamp, Part part, ExportFolder folder) {
     this.branch = branch;
@@ -63,7 +68,15 @@ public final class PartExporter {
             .get(0)
             .getSnapshot();
     var folder = new ExportFolder(dir, tagged.getBranch(), stamp, part, format);
-    return new PartExporter(branch, stamp, part, folder).writeAll(new Progress(progressLines));
+    var exporter = new PartExporter(branch, stamp, part, folder);
+    var progress = new Progress(progressLines);
+    if (format == Exporter.Format.PARQUET) {
+      var survey = new ExportSurvey(branch, stamp, part, folder.survey());
+      survey.run(progress);
+      exporter.entityTable = survey.entities.table();
+      exporter.linkTable = survey.links.table();
+    }
+    return exporter.writeAll(progress);
   }
 
   private Result writeAll(Progress progress) throws IOException {
@@ -100,8 +113,8 @@ public final class PartExporter {
   private ExportMark write(int piece) throws IOException {
     int range = (part.number() - 1) * ExportFolder.PIECES + piece;
     try (Transaction reader = branch.transactionAt(stamp);
-        var entities = new JsonLinesWriter(folder.entities(piece));
-        var links = new JsonLinesWriter(folder.links(piece), true)) {
+        var entities = new JsonLinesWriter(folder.entities(piece), entityTable);
+        var links = new JsonLinesWriter(folder.links(piece), linkTable)) {
       Stream<Entity> found = reader.scan(null, range, part.count() * ExportFolder.PIECES);
       Iterators.partition(found.map(Entity::id).iterator(), Exporter.IDS_PER_READ)
           .forEachRemaining(ids -> reader.forEach(ids, entities::write, links::write));

@@ -155,6 +155,19 @@ public final class Column {
     return isProp() && type == null && !exported;
   }
 
+  /** The same column, for a value that an export has given with its type. */
+  Column withExactValues(Kind kind) {
+    if (!isOpen() || numeric || isEnd()) {
+      return this;
+    }
+    var exact = new Column(title, kind);
+    exact.name = name;
+    exact.entity = entity;
+    exact.link = link;
+    exact.exported = true;
+    return exact;
+  }
+
   void ignore() {
     entity = Role.NONE;
     link = Role.NONE;

@@ -29,6 +29,8 @@ public final class Header {
   private enum Format {
     DELIMITED,
     PARQUET,
+    /** Parquet whose titles are the names of props as they stand. */
+    EXPORT,
     JSON
   }
 
@@ -66,7 +68,12 @@ public final class Header {
       throw new BadValue(
           "%s cells, where --columns names %s", written.size(), options.columns.size());
     }
-    this.written.forEach(title -> columns.add(Column.parse(title, file.kind())));
+    for (String title : this.written) {
+      columns.add(
+          format == Format.EXPORT
+              ? new Column(title, file.kind())
+              : Column.parse(title, file.kind()));
+    }
     for (String title : file.partition().keySet()) {
       if (named(title, _ -> false).isEmpty()) {
         columns.add(new Column(title, file.kind()));
@@ -139,6 +146,17 @@ public final class Header {
 
   public static Header parseParquet(List<String> titles, InputFile file) {
     return new Header(titles, file, Format.PARQUET, _ -> false).withRoles();
+  }
+
+  /**
+   * For a file with some of the {@link ExportColumns}.
+   *
+   * @param asWritten whether no other program has had the chance to change its types
+   */
+  static Header parseExport(List<String> titles, InputFile file, boolean asWritten) {
+    Header header = new Header(titles, file, Format.EXPORT, _ -> false).withRoles();
+    header.columns().forEach(column -> column.exported = asWritten && !column.numeric);
+    return header;
   }
 
   /** The same for a row of JSON. Other rows may have other columns. */

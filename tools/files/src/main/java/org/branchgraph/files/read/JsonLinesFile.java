@@ -35,7 +35,6 @@ public final class JsonLinesFile implements Table {
   private static final List<String> LINK_FIELDS = List.of("source", "type", "target", "key");
 
   private final InputFile file;
-  private final Source source;
 
   /** Each row has its own keys, but most files have few sets of them. */
   private final Map<List<String>, Header> headers = new HashMap<>();
@@ -49,23 +48,12 @@ public final class JsonLinesFile implements Table {
   private boolean sawEnds;
 
   JsonLinesFile(InputFile file) {
-    this(file, objects -> readObjects(file, objects));
-  }
-
-  /** For the same objects in another format. */
-  JsonLinesFile(InputFile file, Source source) {
     this.file = file;
-    this.source = source;
-  }
-
-  /** Hands over each object with its line. */
-  interface Source {
-    void read(BiConsumer<Long, Map<?, ?>> objects) throws IOException;
   }
 
   @Override
   public void read(Consumer<Row> rows, Consumer<String> notes) throws IOException {
-    source.read((line, object) -> rows.accept(row(line, object)));
+    readObjects(file, (line, object) -> rows.accept(row(line, object)));
     if (lackingEnd != null && !sawEnds && !file.isPart()) {
       throw file.error(
           1,
@@ -82,7 +70,7 @@ public final class JsonLinesFile implements Table {
   private boolean hasField(String name) {
     if (allFields.isEmpty()) {
       try {
-        source.read((_, object) -> allFields.addAll(new Trees.Fields(object, file).names));
+        readObjects(file, (_, object) -> allFields.addAll(new Trees.Fields(object, file).names));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -147,7 +135,7 @@ public final class JsonLinesFile implements Table {
     return row;
   }
 
-  private static Origin origin(@Nullable Object tree) {
+  static Origin origin(@Nullable Object tree) {
     if (tree instanceof Map<?, ?> origin
         && origin.get("table") instanceof String table
         && requireNonNullElse(origin.get("row"), "") instanceof String row) {

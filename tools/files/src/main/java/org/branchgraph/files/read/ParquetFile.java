@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.branchgraph.files.values.BadValue.quote;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
@@ -24,11 +25,15 @@ import dev.hardwood.schema.SchemaNode.GroupNode;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.temporal.Temporal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +41,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -45,7 +49,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.files.BadFileException;
-import org.branchgraph.files.export.ExportedParquet;
 import org.branchgraph.files.values.BadValue;
 import org.branchgraph.files.values.JsonValues;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +71,8 @@ final class ParquetFile implements Table {
 
   private static final int HEAP_PER_BATCH = 12;
   private static final int MEASURED_AT_ONCE = 256;
+  private static final int COLUMNS_AT_ONCE_MAX = 1024;
+  private static final int STRIPE_COLUMNS = 64;
 
   static {
     LIBRARY_LOG.setLevel(java.util.logging.Level.WARNING);
@@ -76,6 +81,7 @@ final class ParquetFile implements Table {
   private final InputFile file;
   private List<Column> columns = List.of();
   private @Nullable WriterTypes writerTypes;
+  private @Nullable ExportColumns export;
   private Set<String> unread = Set.of();
 
   /** An index of evenly spaced integers, which pandas keeps in no column. It may hold the ids. */
@@ -90,49 +96,85 @@ final class ParquetFile implements Table {
     try (var parquet = open(file.path())) {
       GroupNode root = parquet.getFileSchema().getRootNode();
       writerTypes = guarded(() -> new WriterTypes(parquet.getFileMetaData(), root));
-      if (root.children().stream().anyMatch(it -> it.name().equals(ExportedParquet.REST))) {
-        new JsonLinesFile(file, objects -> readExported(parquet, objects)).read(rows, notes);
-        return;
-      }
-      Header header = guarded(() -> header(parquet));
+      Header header = guarded(() -> header(parquet, notes));
       header.notes().forEach(notes);
       columns = header.columns();
-      readRows(parquet, (line, cells) -> rows.accept(header.row(line, values(cells, line))));
+      long[] count = {0};
+      readRows(
+          parquet,
+          cells -> {
+            long line = ++count[0];
+            List<@Nullable Object> values = values(cells, line);
+            rows.accept(export == null ? header.row(line, values) : export.row(line, values));
+          });
+      long expected = rowsIn(parquet);
+      if (count[0] != expected) {
+        throw file.error(count[0], "only so many of its %s rows could be read".formatted(expected));
+      }
     }
   }
 
-  private void readExported(ParquetFileReader parquet, BiConsumer<Long, Map<?, ?>> objects)
+  private void readRows(ParquetFileReader parquet, Consumer<Map<String, @Nullable Object>> rows)
       throws IOException {
-    readRows(
-        parquet,
-        (line, cells) -> {
-          try {
-            objects.accept(line, ExportedParquet.objectOf(cells, file.kind().hasEntities()));
-          } catch (BadValue e) {
-            throw file.error(line, e.cause());
-          } catch (IOException e) {
-            throw file.error(line, "a column whose name begins with ~ holds no valid JSON");
-          }
-        });
+    List<SchemaNode> fields = parquet.getFileSchema().getRootNode().children();
+    List<RowGroup> groups = groups(parquet);
+    if (groups.isEmpty() || !isWide(groups.getFirst())) {
+      readStretches(parquet, stretch -> readAll(stretch, fields, rows));
+      return;
+    }
+    for (int i = 0; i < groups.size(); i++) {
+      if (groups.get(i).numRows() > 0) {
+        readInStripes(i, fields, rows);
+      }
+    }
   }
 
-  private void readRows(
-      ParquetFileReader parquet, BiConsumer<Long, Map<String, @Nullable Object>> rows)
+  private void readAll(
+      RowReaderBuilder stretch,
+      List<SchemaNode> fields,
+      Consumer<Map<String, @Nullable Object>> rows) {
+    try (RowReader reader = guarded(stretch::build)) {
+      while (guarded(reader::hasNext)) {
+        rows.accept(guarded(() -> next(fields, reader)));
+      }
+    }
+  }
+
+  /** The library makes room for a whole batch in every column, however few rows there are. */
+  private boolean isWide(RowGroup group) {
+    long wanted = group.columns().stream().filter(this::isRead).count();
+    return wanted > COLUMNS_AT_ONCE_MAX
+        || wanted * BATCH_ROWS_MIN * Long.BYTES * HEAP_PER_BATCH > Runtime.getRuntime().maxMemory();
+  }
+
+  /** Some rows at a time, and of those a few columns at a time. */
+  private void readInStripes(
+      int group, List<SchemaNode> fields, Consumer<Map<String, @Nullable Object>> rows)
       throws IOException {
-    GroupNode root = parquet.getFileSchema().getRootNode();
-    long[] count = {0};
-    Consumer<RowReaderBuilder> all =
-        stretch -> {
-          try (RowReader reader = guarded(stretch::build)) {
-            while (guarded(reader::hasNext)) {
-              rows.accept(++count[0], guarded(() -> next(root, reader)));
-            }
+    List<SchemaNode> wanted = fields.stream().filter(it -> !unread.contains(it.name())).toList();
+    try (FileChannel bytes = FileChannel.open(file.path())) {
+      SmallerGroups pieces = guarded(() -> new SmallerGroups(bytes, group, unread));
+      while (pieces.hasNext()) {
+        Iterator<ByteBuffer> stripes =
+            guarded(() -> pieces.nextInStripes(STRIPE_COLUMNS)).iterator();
+        List<Map<String, @Nullable Object>> joined = new ArrayList<>();
+        for (List<SchemaNode> some : Lists.partition(wanted, STRIPE_COLUMNS)) {
+          int[] row = {0};
+          try (var stripe =
+              guarded(() -> ParquetFileReader.open(dev.hardwood.InputFile.of(stripes.next())))) {
+            readAll(
+                stripe.buildRowReader(),
+                some,
+                cells -> {
+                  if (row[0] == joined.size()) {
+                    joined.add(struct(fields, null));
+                  }
+                  joined.get(row[0]++).putAll(cells);
+                });
           }
-        };
-    readStretches(parquet, all);
-    long expected = rowsIn(parquet);
-    if (count[0] != expected) {
-      throw file.error(count[0], "only so many of its %s rows could be read".formatted(expected));
+        }
+        joined.forEach(rows);
+      }
     }
   }
 
@@ -249,8 +291,13 @@ final class ParquetFile implements Table {
 
   /** The library takes a name with a dot for a path, and so cannot be asked for that column. */
   private void leaveIgnoredUnread(GroupNode root, List<String> titles, Header header) {
-    Predicate<String> isIgnored =
-        name -> titles.contains(name) && header.columns().get(titles.indexOf(name)).isIgnored();
+    Set<String> ignored =
+        IntStream.range(0, titles.size())
+            .filter(i -> header.columns().get(i).isIgnored())
+            .mapToObj(titles::get)
+            .filter(title -> export == null || !export.reads(title))
+            .collect(Collectors.toSet());
+    Predicate<String> isIgnored = ignored::contains;
     List<String> names = root.children().stream().map(SchemaNode::name).toList();
     if (!names.stream().allMatch(isIgnored)
         && names.stream().filter(name -> name.contains(".")).allMatch(isIgnored)) {
@@ -276,9 +323,9 @@ final class ParquetFile implements Table {
     return parquet.getFileMetaData().rowGroups();
   }
 
-  private Map<String, @Nullable Object> next(GroupNode root, RowReader reader) {
+  private Map<String, @Nullable Object> next(List<SchemaNode> fields, RowReader reader) {
     reader.next();
-    return struct(root, reader);
+    return struct(fields, reader);
   }
 
   private List<@Nullable Object> values(Map<String, @Nullable Object> cells, long line) {
@@ -307,7 +354,7 @@ final class ParquetFile implements Table {
     }
   }
 
-  private Header header(ParquetFileReader parquet) throws IOException {
+  private Header header(ParquetFileReader parquet, Consumer<String> notes) throws IOException {
     Map<String, String> metadata = parquet.getFileMetaData().keyValueMetadata();
     GroupNode root = parquet.getFileSchema().getRootNode();
     for (String column : requireNonNull(writerTypes).absentDurations) {
@@ -317,13 +364,18 @@ final class ParquetFile implements Table {
             quote(column));
       }
     }
-    List<String> titles = new Trees.Fields(struct(root, null), file).names;
+    List<String> titles = new Trees.Fields(struct(root.children(), null), file).names;
     if (JsonValues.parse(metadata.getOrDefault("pandas", "{}")) instanceof Map<?, ?> pandas
         && pandas.get("index_columns") instanceof List<?> indexes
         && Iterables.getFirst(indexes, null) instanceof Map<?, ?> index) {
       addRange(index, titles, parquet.getFileMetaData().numRows());
     }
-    Header header = Header.parseParquet(titles, file);
+    boolean isExport = titles.stream().anyMatch(ExportColumns.TITLES::contains);
+    Header header =
+        isExport
+            ? Header.parseExport(titles, file, root.name().equals(ExportColumns.SCHEMA))
+            : Header.parseParquet(titles, file);
+    export = isExport ? new ExportColumns(header, titles, ofDoubles(root), file, notes) : null;
     if (root.children().stream().anyMatch(ParquetFile::holdsRowNumbers)) {
       header.leaveOutRowNumbers(titles.indexOf(PANDAS_INDEX));
     }
@@ -331,7 +383,22 @@ final class ParquetFile implements Table {
         .filter(titles::contains)
         .forEach(title -> header.columns().get(titles.indexOf(title)).nullTyped = true);
     leaveIgnoredUnread(root, titles, header);
-    return header.withPropNames();
+    return isExport ? header.distinct() : header.withPropNames();
+  }
+
+  /** See {@link ExportColumns#ExportColumns}. One that was emptied may have lost its type. */
+  private static Set<String> ofDoubles(GroupNode root) {
+    Set<String> titles = new HashSet<>();
+    for (SchemaNode field : root.children()) {
+      SchemaNode value =
+          field instanceof GroupNode list && list.isList() ? list.getListElement() : field;
+      if (value instanceof PrimitiveNode leaf
+          && (leaf.type() == PhysicalType.DOUBLE
+              || leaf.logicalType() instanceof LogicalType.NullType)) {
+        titles.add(field instanceof GroupNode ? field.name() + "[]" : field.name());
+      }
+    }
+    return titles;
   }
 
   private static Stream<String> nullTyped(GroupNode struct) {
@@ -375,10 +442,11 @@ final class ParquetFile implements Table {
   }
 
   /** One that is null still has its fields, so that all rows have the same columns. */
-  private Map<String, @Nullable Object> struct(GroupNode schema, @Nullable StructAccessor struct) {
+  private Map<String, @Nullable Object> struct(
+      List<SchemaNode> schema, @Nullable StructAccessor struct) {
     Map<String, @Nullable Object> fields = new LinkedHashMap<>();
     int read = 0;
-    for (SchemaNode field : schema.children()) {
+    for (SchemaNode field : schema) {
       boolean isRead =
           struct != null && !(struct instanceof RowReader && unread.contains(field.name()));
       int index = isRead ? read++ : -1;
@@ -386,7 +454,7 @@ final class ParquetFile implements Table {
           struct == null || !isRead || struct.isNull(index) ? null : cell(struct, index, field);
       Object value =
           field instanceof GroupNode group && group.isStruct()
-              ? struct(group, (StructAccessor) cell)
+              ? struct(group.children(), (StructAccessor) cell)
               : tree(field, cell, () -> requireNonNull(struct).getRawValue(index));
       boolean nested =
           cell instanceof PqMap
@@ -424,7 +492,7 @@ final class ParquetFile implements Table {
                           () -> items.getRaw(i)))
               .toList();
       case PqMap map -> map((GroupNode) field, map);
-      case PqStruct struct -> struct((GroupNode) field, struct);
+      case PqStruct struct -> struct(((GroupNode) field).children(), struct);
       case Boolean _, Float _, Double _, BigDecimal _, BadValue _ -> cell;
       case Number integer -> integer((PrimitiveNode) field, integer.longValue());
       case String text when text.contains("\uFFFD") && raw.get() instanceof byte[] bytes ->

@@ -2,6 +2,7 @@ package org.branchgraph.files.read;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.io.CountingInputStream;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
@@ -13,7 +14,10 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.zip.CRC32;
 import org.apache.commons.compress.compressors.snappy.SnappyCompressorInputStream;
@@ -27,6 +31,7 @@ import org.apache.parquet.column.page.DictionaryPage;
 import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.DataPageHeader;
@@ -38,7 +43,11 @@ import org.apache.parquet.format.Util;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.io.ColumnIOFactory;
 import org.apache.parquet.io.RecordReader;
+import org.apache.parquet.io.api.RecordConsumer;
+import org.apache.parquet.schema.GroupType;
 import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.parquet.schema.Type;
 import org.branchgraph.files.export.ParquetOutput;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +57,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SmallerGroups implements PageReadStore {
   private static final int FILE_BYTES = 4 << 20;
+  private static final int STRIPED_BYTES = 16 << 20;
+  private static final int BYTES_PER_CELL = 64;
   private static final int SNAPPY_WINDOW_BYTES = 1 << 16;
 
   /** The footer's length, and the magic number. */
@@ -56,6 +67,7 @@ public final class SmallerGroups implements PageReadStore {
   private final ParquetMetadataConverter converter = new ParquetMetadataConverter();
   private final FileChannel file;
   private final RowGroup group;
+  private final Map<List<String>, ColumnMetaData> chunks = new HashMap<>();
   private final MessageType schema;
   private final RecordReader<Group> rows;
   private long left;
@@ -73,6 +85,9 @@ public final class SmallerGroups implements PageReadStore {
             .getInt();
     FileMetaData footer = Util.readFileMetaData(from(end - length));
     group = requireNonNull(footer.getRow_groups()).get(index);
+    requireNonNull(group.getColumns()).stream()
+        .map(chunk -> requireNonNull(chunk.getMeta_data()))
+        .forEach(chunk -> chunks.put(chunk.getPath_in_schema(), chunk));
     // It fails on the types that are newer than it, such as geometries.
     requireNonNull(footer.getSchema()).stream()
         .filter(
@@ -112,6 +127,72 @@ public final class SmallerGroups implements PageReadStore {
     return ByteBuffer.wrap(bytes.toByteArray());
   }
 
+  /** The next rows, as one file for each run of so many columns. */
+  List<ByteBuffer> nextInStripes(int width) throws IOException {
+    List<Group> some = new ArrayList<>();
+    for (long held = 0; left > 0 && held < STRIPED_BYTES; left--) {
+      some.add(rows.read());
+      held += weight(some.getLast());
+    }
+    List<ByteBuffer> stripes = new ArrayList<>();
+    for (List<Type> fields : Lists.partition(schema.getFields(), width)) {
+      var part = new MessageType(schema.getName(), fields);
+      var bytes = new ByteArrayOutputStream();
+      try (var small = ParquetOutput.plain(part, bytes).withDictionaryEncoding(false).build()) {
+        for (Group row : some) {
+          small.write(new Stripe(row, stripes.size() * width));
+        }
+      }
+      stripes.add(ByteBuffer.wrap(bytes.toByteArray()));
+    }
+    return stripes;
+  }
+
+  private static long weight(Group row) {
+    long bytes = 0;
+    for (int field = 0; field < row.getType().getFieldCount(); field++) {
+      Type type = row.getType().getType(field);
+      bytes += BYTES_PER_CELL;
+      for (int i = 0; i < row.getFieldRepetitionCount(field); i++) {
+        if (!type.isPrimitive()) {
+          bytes += weight(row.getGroup(field, i));
+        } else if (type.asPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.BINARY) {
+          bytes += row.getBinary(field, i).length();
+        }
+      }
+    }
+    return bytes;
+  }
+
+  /** A row's fields from one on, as far as a writer asks for them. */
+  private static final class Stripe extends SimpleGroup {
+    private static final GroupType NO_FIELDS = new MessageType("stripe");
+
+    private final Group row;
+    private final int first;
+
+    Stripe(Group row, int first) {
+      super(NO_FIELDS);
+      this.row = row;
+      this.first = first;
+    }
+
+    @Override
+    public int getFieldRepetitionCount(int field) {
+      return row.getFieldRepetitionCount(first + field);
+    }
+
+    @Override
+    public Group getGroup(int field, int index) {
+      return row.getGroup(first + field, index);
+    }
+
+    @Override
+    public void writeValue(int field, int index, RecordConsumer consumer) {
+      row.writeValue(first + field, index, consumer);
+    }
+  }
+
   @Override
   public long getRowCount() {
     return group.getNum_rows();
@@ -119,12 +200,7 @@ public final class SmallerGroups implements PageReadStore {
 
   @Override
   public PageReader getPageReader(ColumnDescriptor column) {
-    return requireNonNull(group.getColumns()).stream()
-        .map(chunk -> requireNonNull(chunk.getMeta_data()))
-        .filter(chunk -> List.of(column.getPath()).equals(chunk.getPath_in_schema()))
-        .map(Pages::new)
-        .findAny()
-        .orElseThrow();
+    return new Pages(requireNonNull(chunks.get(List.of(column.getPath()))));
   }
 
   /** Those of one column. The library's own reader would hold them all. */
