@@ -73,7 +73,18 @@ def schema_of(names: list[str], shapes: list[Shape], blanks: list[str]) -> Any:
     for place, name in enumerate(blanks):
         if pa.types.is_null(types[place]):
             types[place] = pa.type_for_alias(name)
-    return pa.schema(zip(names, types, strict=True))
+    return pa.schema(zip(_distinct(names), types, strict=True))
+
+
+def _distinct(names: list[str]) -> list[str]:
+    """A query on many branches may have a column `branch` of its own."""
+    labels: dict[str, None] = {}
+    for name in names:
+        label = name
+        while label in labels or (label != name and label in names):
+            label += "_1"
+        labels[label] = None
+    return list(labels)
 
 
 def reader(schema: Any, batches: Iterable[Batch]) -> Any:
@@ -90,14 +101,13 @@ def reader(schema: Any, batches: Iterable[Batch]) -> Any:
 def casting_reader(given: Any, names: list[str], batches: Iterable[Batch]) -> Any:
     """For the user's schema. A value that does not fit it is an error."""
     schema = pa.schema(given)
-    if schema.names != names:
+    if schema.names not in (names, _distinct(names)):
         raise InvalidArgument(f"the schema must have the result's columns, which are {names}")
 
     def cast(column: Column, field: Any, count: int) -> Any:
-        own = pa.string() if field.type == pa.string() else Shape().note(column).type()
         try:
-            return _array(column, own, count).cast(field.type)
-        except pa.ArrowException as error:
+            return _fitted(column, field.type, count)
+        except (pa.ArrowException, ValueError) as error:
             raise InvalidArgument(f"the column {field.name!r} does not fit: {error}") from None
 
     def converted() -> Iterator[Any]:
@@ -106,6 +116,63 @@ def casting_reader(given: Any, names: list[str], batches: Iterable[Batch]) -> An
             yield pa.record_batch([cast(*pair, count) for pair in pairs], schema=schema)
 
     return pa.RecordBatchReader.from_batches(schema, converted())
+
+
+def _fitted(column: Column, type: Any, count: int) -> Any:
+    """Each kind of value is cast by itself, so that none depends on the others in its batch."""
+    if pa.types.is_dictionary(type):
+        return _fitted(column, type.value_type, count).dictionary_encode().cast(type)
+    if type in (pa.string(), pa.large_string(), pa.string_view()) or isinstance(column, str):
+        return _array(column, pa.string(), count).cast(type)
+    if column is None:
+        return pa.nulls(count, type)
+    kinds = [kind for kind in Cells.Kind.values() if column.kinds_present >> kind & 1]
+    parts = [_fitted_kind(column, kind, type, count) for kind in kinds if kind != Cells.NULL]
+    if len(parts) > 1:
+        return _compute.coalesce(*parts)
+    return parts[0] if parts else pa.nulls(count, type)
+
+
+def _fitted_kind(cells: Cells, kind: int, type: Any, count: int) -> Any:
+    """Null in the rows of other kinds."""
+    if kind == Cells.LIST and hasattr(type, "value_type"):
+        items = _fitted(cells.items, type.value_type, len(cells.items.kinds))
+        return _lists(cells, items, pa.list_(items.type), count).cast(type)
+    if kind in (Cells.TEXT, Cells.DATA):
+        return _bytes(cells, kind, count).cast(type)
+    if kind not in (Cells.FLAG, Cells.INTEGER, Cells.REAL):
+        raise ValueError(f"it has a list, map, entity, link or path, which is no {type}")
+    numbers = _numbers(cells, kind).cast(_PLAIN[1 << kind])
+    fitted = numbers.cast(type)
+    if type != numbers.type:
+        _require_same(numbers, fitted)
+    return fitted
+
+
+def _require_same(numbers: Any, fitted: Any) -> None:
+    """Arrow's own checks let some changes pass. A shorter float may round, within its range."""
+    if pa.types.is_floating(fitted.type):
+        fitted = fitted.cast(pa.float64())
+    back = fitted.cast(numbers.type)
+    if pa.types.is_floating(numbers.type) and pa.types.is_floating(fitted.type):
+        changed = _compute.or_(
+            _compute.not_equal(_compute.is_inf(back), _compute.is_inf(numbers)),
+            _compute.not_equal(_compute.equal(back, 0.0), _compute.equal(numbers, 0.0)),
+        )
+    else:
+        changed = _compute.not_equal(back, numbers)
+    if len(unfit := numbers.filter(changed)):
+        raise ValueError(f"{unfit[0]} would change")
+
+
+def _lists(cells: Cells, items: Any, type: Any, count: int) -> Any:
+    buffers = [_valid(cells, Cells.LIST), pa.py_buffer(cells.item_offsets)]
+    return pa.Array.from_buffers(type, count, buffers, children=[items])
+
+
+def _bytes(cells: Cells, kind: int, count: int) -> Any:
+    buffers = [_valid(cells, kind), pa.py_buffer(cells.offsets), pa.py_buffer(cells.data)]
+    return pa.Array.from_buffers(_PLAIN[1 << kind], count, buffers)
 
 
 def _array(column: Column, type: Any, count: int) -> Any:
@@ -119,14 +186,12 @@ def _array(column: Column, type: Any, count: int) -> Any:
         return _compute.coalesce(whole, _numbers(column, Cells.REAL))
     if pa.types.is_list(type):
         items = _array(column.items, type.value_type, len(column.items.kinds))
-        buffers = [_valid(column, Cells.LIST), pa.py_buffer(column.item_offsets)]
-        return pa.Array.from_buffers(type, count, buffers, children=[items])
+        return _lists(column, items, type, count)
     if _PLAIN.get(kinds) != type:
         return pa.array(map(_spelt, _cells.values(column)), type, size=count)
     kind = kinds.bit_length() - 1
     if kind in (Cells.TEXT, Cells.DATA):
-        buffers = [_valid(column, kind), pa.py_buffer(column.offsets), pa.py_buffer(column.data)]
-        return pa.Array.from_buffers(type, count, buffers)
+        return _bytes(column, kind, count)
     return _numbers(column, kind).cast(type)
 
 

@@ -50,6 +50,7 @@ Prefer = Literal["source", "target"] | None
 When = int | str | datetime
 """A stamp, a tag's name, or a time: a datetime, or ISO 8601 text with a zone."""
 
+_SOURCES_READ_SINGLY = 1000
 _RETRIES_MAX = 1000
 _STALLS_MAX = 20
 _LOST_NODES_MAX = 3
@@ -268,7 +269,14 @@ class Branch:
             transaction._add_links(edits, source)
             return transaction
 
-        return _bulk.commit_all(itertools.starmap(holding, _frames.link_pieces(frame)))
+        def stored(sources: set[str], props: list[str]) -> _frames.Rows:
+            with self.transaction(at=self._snapshot(None).stamp) as reader:
+                if len(sources) > _SOURCES_READ_SINGLY:
+                    return reader._link_rows(None, props)
+                links = [link for source in sources for link in reader.links_from(source)]
+                return _frames.rows_of_links(links, props)
+
+        return _bulk.commit_all(itertools.starmap(holding, _frames.link_pieces(frame, stored)))
 
     @overload
     def open(

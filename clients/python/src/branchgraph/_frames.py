@@ -22,6 +22,7 @@ _ROW = "<u4"
 _PACKED = {"flags": "?", "integers": "<i8", "reals": "<f8"}
 _FIELDS = {np.dtype(dtype).kind: field for field, dtype in _PACKED.items()}
 _LINK_COLUMNS = {"source": "ids", "type": "types", "target": "targets", "key": "keys"}
+_TAKEN_LABEL = re.compile(r"(props\.)*(source|type|target|key)")
 _PIECE_ROWS = 4096
 _PIECE_BYTES = 2 << 20
 _TEXT_BYTES = 64  # What Python takes for a text besides its characters.
@@ -107,14 +108,22 @@ class Rows:
         return _columns.table(self._chosen(props, exists), index, [self.ids])
 
     def links(self, props: list[str] | None, exists: Exists) -> Any:
-        columns = dict(zip(_LINK_COLUMNS, map(np.copy, self._names), strict=True))
+        everyone = np.arange(len(self.ids))
+        columns: dict[str, list[Run]] = {
+            label: [(everyone, names)]
+            for label, names in zip(_LINK_COLUMNS, self._names, strict=True)
+        }
         found = self._chosen(props, exists)
-        for name, runs in found.items():
-            label = name
-            while label in columns or (label != name and label in found):
-                label = f"props.{label}"
-            columns[label] = _columns.assemble(runs, len(self.ids))
-        return pd.DataFrame(columns, copy=False)
+        columns.update((_link_label(name), runs) for name, runs in found.items())
+        mixed = any(len({values.dtype for _, values in runs}) > 1 for runs in found.values())
+        # The user may drop the keys.
+        names = [_link_names(self._names[:count]) for count in (3, 4)] if mixed else []
+        return _columns.table(columns, pd.RangeIndex(len(everyone)), names)
+
+    def of_links(self, keyed: bool) -> tuple[Any, dict[str, list[Run]]]:
+        """The names of its links, and the runs by the labels of their columns."""
+        runs = {_link_label(name): each for name, each in self._runs.items()}
+        return _link_names(self._names[: 4 if keyed else 3]), runs
 
     def _chosen(self, props: list[str] | None, exists: Exists) -> dict[str, list[Run]]:
         chosen = _columns.choose(self._runs, props, len(self.ids), exists)
@@ -290,8 +299,19 @@ def pieces(
     return _cut(ids, props, row_bytes)
 
 
-def link_pieces(table: Any) -> list[tuple[list[bytes], str]]:
-    """The encoded edits of each commit, with its first source. It checks all first."""
+def rows_of_links(links: list[_values.Link], props: list[str]) -> Rows:
+    names = [np.array([getattr(link, part) for link in links], object) for part in _LINK_COLUMNS]
+    runs = {name: _columns.runs_of([link.props.get(name) for link in links]) for name in props}
+    return Rows(names, runs)
+
+
+def link_pieces(
+    table: Any, read: Callable[[set[str], list[str]], Rows]
+) -> list[tuple[list[bytes], str]]:
+    """The encoded edits of each commit, with its first source. It checks all first.
+
+    `read` fetches some props of the links from some sources, and perhaps of other links.
+    """
     if not isinstance(table, pd.DataFrame):
         raise _values.refusal("the frame", table, "a pandas DataFrame")
     labels = names(table.columns)
@@ -299,13 +319,24 @@ def link_pieces(table: Any) -> list[tuple[list[bytes], str]]:
         raise InvalidArgument(
             "a frame of links needs the columns source, type and target, and no name twice"
         )
-    columns: dict[str, list[Any]] = {label: [None] * len(table) for label in [*labels, "key"]}
-    for position, label in enumerate(labels):
-        for rows, values in _columns.take_column(table, position):
-            for row, value in zip(rows.tolist(), values.tolist(), strict=True):
-                columns[label][row] = value
-    ends = [columns.pop(label) for label in _LINK_COLUMNS]
-    props = {_link_prop(label, labels): values for label, values in columns.items()}
+    ends = [
+        _cells(_columns.take_column(table, labels.index(label)) if label in labels else [], table)
+        for label in _LINK_COLUMNS
+    ]
+    keyed = "key" in labels
+
+    def stored(_: list[str], wanted: list[str]) -> tuple[Any, dict[str, list[Run]]]:
+        if not keyed and not table.attrs:  # They are new, and were not read from anywhere.
+            return np.array([], object), {}
+        sources = {source for source in ends[0] if type(source) is str}
+        return read(sources, list(map(_link_prop, wanted))).of_links(keyed)
+
+    named = table.set_axis(pd.Index(_link_names(ends[: 4 if keyed else 3]), dtype=object))
+    props = {
+        _link_prop(label): _cells(runs, table)
+        for label, runs in zip(labels, _columns.take_apart(named, stored), strict=True)
+        if label not in _LINK_COLUMNS
+    }
     edits: dict[tuple[str, ...], bytes] = {}  # The last of a name wins, as in one commit.
     for row, (source, type, target, key) in enumerate(zip(*ends, strict=True)):
         if type == _chunks.TYPE and str(target).startswith(_chunks.TYPE + "/"):
@@ -324,10 +355,26 @@ def link_pieces(table: Any) -> list[tuple[list[bytes], str]]:
     return cut
 
 
-def _link_prop(label: str, labels: list[str]) -> str:
-    """The inverse of the naming in `Rows.links`: the longest such label is of the renamed prop."""
-    name = re.sub(r"^(props\.)+", "", label)
-    return name if name in _LINK_COLUMNS and f"props.{label}" not in labels else label
+def _cells(runs: list[Run], table: Any) -> list[Any]:
+    cells: list[Any] = [None] * len(table)
+    for rows, values in runs:
+        for row, value in zip(rows.tolist(), values.tolist(), strict=True):
+            cells[row] = value
+    return cells
+
+
+def _link_names(parts: list[Any]) -> Any:
+    """What stands for the ids of entities, where integers among doubles are noted."""
+    return np.array([repr(name) for name in zip(*parts, strict=True)], object)
+
+
+def _link_label(prop: str) -> str:
+    """It does not depend on the other columns, which the user may drop."""
+    return f"props.{prop}" if _TAKEN_LABEL.fullmatch(prop) else prop
+
+
+def _link_prop(label: str) -> str:
+    return label.removeprefix("props.") if _TAKEN_LABEL.fullmatch(label) else label
 
 
 def _ids(index: Iterable[Any]) -> list[str]:

@@ -217,13 +217,13 @@ class Scan(Result):
     @property
     def columns(self) -> list[str]:
         """A prop that is called `branch` or `id` gets `props.` in front."""
-        labels = list(self._columns)
+        labels, props = dict.fromkeys(self._columns), set(self._props)
         for prop in self._props:
             label = prop
-            while label in labels or (label != prop and label in self._props):
+            while label in labels or (label != prop and label in props):
                 label = f"props.{label}"
-            labels.append(label)
-        return labels
+            labels[label] = None
+        return list(labels)
 
     def _blank_types(self) -> list[str]:
         return ["string", "string", *["double"] * len(self._props)]

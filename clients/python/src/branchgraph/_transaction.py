@@ -232,13 +232,15 @@ class Transaction:
         """A pandas DataFrame of the links of a type or of all types, in no useful order.
 
         Its columns are source, type, target and key, and then the props, or those given. A prop
-        that has one of those four names gets "props." in front.
+        that has one of those four names, or such a column's, gets "props." in front.
         """
         from branchgraph import _frames
 
         names = None if props is None else _frames.names(props)
-        request = _frame_request(type, names, self._edit_count, links=True)
-        return self._rows(request).links(names, self._exists(missing_ok, links=True))
+        return self._link_rows(type, names).links(names, self._exists(missing_ok, links=True))
+
+    def _link_rows(self, type: str | None, props: list[str] | None) -> "Rows":
+        return self._rows(_frame_request(type, props, self._edit_count, links=True))
 
     def links_from(self, id: str, type: str | None = None) -> Iterator[Link]:
         """Outgoing links, fetched page by page as the iterator advances."""
