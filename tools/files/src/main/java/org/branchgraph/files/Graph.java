@@ -1,5 +1,6 @@
 package org.branchgraph.files;
 
+import java.util.function.BiConsumer;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -24,4 +25,12 @@ public interface Graph {
 
   /** Hands over the entities of a type, or of all types, for as long as it is told to go on. */
   void scan(@Nullable String type, Predicate<Entity> goOn);
+
+  /**
+   * Hands over the ids of entities, each with those of these props that the branch has set itself.
+   * Returns false if it is no fork, or cannot tell.
+   */
+  default boolean ownProps(List<String> props, BiConsumer<String, List<String>> entities) {
+    return false;
+  }
 }

@@ -1,5 +1,11 @@
 package org.branchgraph.files;
 
+import org.branchgraph.client.InvalidArgumentException;
+import org.branchgraph.client.QueryResult;
+import org.branchgraph.client.Query;
+import com.google.common.collect.Lists;
+import java.util.stream.IntStream;
+import java.util.function.BiConsumer;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import java.util.List;
@@ -29,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * So one transaction stays open throughout: the collector waits for it.
  */
 public final class Workspace implements Graph, AutoCloseable {
+  private static final int PROPS_PER_SCAN = 10_000;
+
   private final Branch branch;
   private final long startStamp;
   private final LongFunction<Transaction> begin;
@@ -141,6 +149,31 @@ public final class Workspace implements Graph, AutoCloseable {
   @Override
   public void scan(@Nullable String type, Predicate<Entity> goOn) {
     run(transaction -> transaction.scan(type).allMatch(goOn));
+  }
+
+  @Override
+  public boolean ownProps(List<String> props, BiConsumer<String, List<String>> entities) {
+    try {
+      return branch.info().getParentId() != 0
+          && Lists.partition(props, PROPS_PER_SCAN).stream()
+              .allMatch(some -> Retry.patiently(() -> scanOwn(some, entities)));
+    } catch (InvalidArgumentException cannotTell) {
+      return false;
+    }
+  }
+
+  private boolean scanOwn(List<String> props, BiConsumer<String, List<String>> entities) {
+    try (QueryResult rows = branch.query(Query.scan(null, props, false).at(startStamp))) {
+      for (List<@Nullable Object> row : rows) {
+        entities.accept(
+            String.valueOf(row.getFirst()),
+            IntStream.range(0, props.size())
+                .filter(i -> row.get(i + 1) != null)
+                .mapToObj(props::get)
+                .toList());
+      }
+      return true;
+    }
   }
 
   private void ifAny(List<?> subjects, Consumer<Transaction> work) {

@@ -61,6 +61,11 @@ final class EditReadSet implements RecordSource {
   }
 
   @Override
+  public long forkedAt() {
+    return layers.branch().getParent() == 0 ? 0 : layers.branch().getForkedAt();
+  }
+
+  @Override
   public boolean marksDeletions() {
     return ClusterVersion.marksRebirths(layers.catalog().view());
   }

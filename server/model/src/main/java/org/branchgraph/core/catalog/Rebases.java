@@ -298,4 +298,9 @@ public final class Rebases {
   private static boolean isPublished(Branch branch, long stamp) {
     return branch.getPublishedList().stream().anyMatch(each -> each.getStamp() == stamp);
   }
+
+  /** False if an earlier release has rebased it, which kept only the values that differed. */
+  public static boolean knowsOwnValues(Branch branch) {
+    return branch.getRebaseMergedAt() == 0 || branch.getRebaseKeptOwnValues();
+  }
 }

@@ -1,5 +1,6 @@
 package org.branchgraph.files.plan;
 
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static org.branchgraph.files.Graph.ROOT;
@@ -56,6 +57,9 @@ final class EntityPlanner {
     /** The links of its rows in those tables. */
     final ListMultimap<LinkTable, Link> riverLinks = ArrayListMultimap.create(0, 1);
 
+    /** See {@link Plan#tellsOwnProps}. */
+    final Set<String> ownProps = new HashSet<>(0);
+
     @Nullable Fact firstMention;
     long number = -1;
     boolean isSource;
@@ -99,7 +103,9 @@ final class EntityPlanner {
         bytes += facts.peek().body().byteSize();
         learn(subject, facts.next());
       }
-      batch.put(subject.id, subject);
+      if (subject.number >= 0 || options.existing == Existing.REPLACE_ALL) {
+        batch.put(subject.id, subject);
+      }
       if (batch.size() == BATCH_IDS || bytes >= BATCH_BYTES || !facts.hasNext()) {
         planBatch();
         bytes = 0;
@@ -109,6 +115,9 @@ final class EntityPlanner {
 
   private void learn(Subject subject, Fact fact) {
     if (fact.tag() == Tag.ON_BRANCH) {
+      return;
+    } else if (fact.tag() == Tag.EDITS) {
+      fact.edits().getFirst().getSet().getPropsList().forEach(it -> subject.ownProps.add(it.getName()));
       return;
     } else if (subject.number < 0) {
       subject.number = plan.outline.number(subject.id);
@@ -188,7 +197,8 @@ final class EntityPlanner {
       subject.rows.forEach(
           each -> plan.checkNulls(each, staging.sheet(each).entities, old.props()));
     }
-    change.edit().ifPresent(edit -> write(subject, edit));
+    boolean hasInherited = plan.tellsOwnProps && !subject.ownProps.containsAll(rest.props().keySet());
+    change.edit(hasInherited).ifPresent(edit -> write(subject, edit));
   }
 
   /** One that has left a complete table counts as missing, as it would on an empty branch. */

@@ -64,13 +64,21 @@ public final class EntityWrite {
         : Optional.empty();
   }
 
-  /** An entity that is not kept is written in any case, which saves it from a sweep. */
   public Optional<Edit> edit() {
+    return edit(false);
+  }
+
+  /**
+   * An entity that is not kept is written in any case, which saves it from a sweep.
+   *
+   * @param hasInherited whether the branch has not yet set all of the row's props itself
+   */
+  Optional<Edit> edit(boolean hasInherited) {
     if (stored == null) {
       return Optional.of(Edit.newBuilder().setCreate(Edits.encode(row)).build());
     }
     boolean retypes = (copiesRoot || !row.type().isEmpty()) && !row.type().equals(stored.type());
-    return retypes || !props.equals(stored.props()) || !stored.kept() || !row.content().isEmpty()
+    return hasInherited || retypes || !props.equals(stored.props()) || !stored.kept() || !row.content().isEmpty()
         ? Optional.of(Edits.put(stored, row, props, copiesRoot))
         : Optional.empty();
   }

@@ -1,5 +1,7 @@
 package org.branchgraph.files.plan;
 
+import org.branchgraph.files.values.Names;
+import org.branchgraph.api.SetProps;
 import static org.branchgraph.files.values.BadValue.quote;
 
 import java.io.IOException;
@@ -90,6 +92,9 @@ public final class Plan {
   /** The links that the files give up, and that stay because another table lists them. */
   final Earliest shared = new Earliest();
 
+  /** Whether the facts of each entity include an edit that names the props which are its own. */
+  final boolean tellsOwnProps;
+
   /** Whether any of the files' links is on the branch, which is a sign of a correction. */
   volatile boolean overlaps;
 
@@ -125,6 +130,7 @@ public final class Plan {
     linksInDoubt.readNamed();
     this.ids = new Sorter(scratch);
     this.outline = new Outline(scratch, staging.byId.size(), staging.linkNumbers);
+    tellsOwnProps = noteOwnProps(graph);
     if (staging.options.existing == Existing.REPLACE_ALL) {
       graph.scan(
           null,
@@ -171,6 +177,27 @@ public final class Plan {
             progress.note(
                 "links that another table or row still lists stay, such as %s (%s in all)"
                     .formatted(link, Progress.number(shared.count()))));
+  }
+
+  /**
+   * A fork's result counts as its own even if it equals the inherited value. An import with links
+   * corrects a network instead, of which the fork would then hold a whole copy.
+   */
+  private boolean noteOwnProps(Graph graph) {
+    List<String> props =
+        staging.sheets.stream()
+            .flatMap(sheet -> sheet.entities.props().stream())
+            .filter(Names::isValid)
+            .distinct()
+            .toList();
+    return staging.sheets.stream().noneMatch(sheet -> sheet.file.kind().hasLinks())
+        && graph.ownProps(
+            props,
+            (id, own) -> {
+              SetProps.Builder names = SetProps.newBuilder();
+              own.forEach(name -> names.addPropsBuilder().setName(name));
+              staging.byId.add(Fact.ofReach(id, Edit.newBuilder().setSet(names).build()));
+            });
   }
 
   private static boolean hasOnlyRoot(Graph graph) {

@@ -82,6 +82,10 @@ public final class Sheet {
     /** The fields of all the table's parts, if each may show only some. */
     private Side whole = this;
 
+    public Set<String> props() {
+      return columns.keySet();
+    }
+
     /** Whether the table has a say on the prop, if only by leaving it empty. */
     public boolean covers(String prop) {
       return whole.columns.containsKey(prop) || whole.hasInObject(prop);

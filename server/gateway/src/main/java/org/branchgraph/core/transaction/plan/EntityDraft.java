@@ -1,5 +1,7 @@
 package org.branchgraph.core.transaction.plan;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import java.util.HashMap;
@@ -26,13 +28,21 @@ final class EntityDraft {
   /** By their records' keys. An empty value removes the prop. */
   private final Map<ByteString, ByteString> setSince = new HashMap<>();
 
+  /** In a fork, the keys of those that it has written itself. */
+  private final Set<ByteString> ownKeys = new HashSet<>(0);
+
   private final String id;
+  private final long forkedAt;
   private @Nullable Version header;
   private ByteString headerProps = ByteString.EMPTY;
   private String type = "";
   private ByteString contentRef = ByteString.EMPTY;
 
-  EntityDraft(String id) {
+  /**
+   * @param forkedAt see {@link RecordSource#forkedAt}
+   */
+  EntityDraft(String id, long forkedAt) {
+    this.forkedAt = forkedAt;
     this.id = id;
   }
 
@@ -45,9 +55,13 @@ final class EntityDraft {
           replaceHeader(record);
         }
       }
-      case PROP ->
-          setSince.compute(
-              record.getKey(), (key, old) -> record.hasValue() ? record.getValue() : null);
+      case PROP -> {
+        setSince.compute(
+            record.getKey(), (key, old) -> record.hasValue() ? record.getValue() : null);
+        if (forkedAt != 0 && (record.getStamp() == 0 || record.getStamp() > forkedAt)) {
+          ownKeys.add(record.getKey());
+        }
+      }
       case CONTENT -> contentRef = record.getValue();
       default -> {}
     }
@@ -99,9 +113,15 @@ final class EntityDraft {
     return setSince.getOrDefault(Keys.prop(id, prop), created.getOrDefault(prop, ByteString.EMPTY));
   }
 
+  /** Whether a write would change nothing. A fork's first write makes even an equal value its own. */
   boolean has(String prop, Value value) {
+    ByteString key = Keys.prop(id, prop);
     if (value.getSerializedSize() == 0 && isReborn()) {
-      return ByteString.EMPTY.equals(setSince.get(Keys.prop(id, prop)));
+      return ByteString.EMPTY.equals(setSince.get(key));
+    } else if (value.getSerializedSize() > 0
+        && forkedAt != 0
+        && !(ownKeys.contains(key) && setSince.containsKey(key))) {
+      return false;
     }
     ByteString present = encoded(prop);
     return present.size() == value.getSerializedSize()

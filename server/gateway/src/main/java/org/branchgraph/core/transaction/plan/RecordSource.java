@@ -39,6 +39,11 @@ public interface RecordSource {
     return 0;
   }
 
+  /** The records up to this stamp are inherited; 0 if none are, or that does not matter. */
+  default long forkedAt() {
+    return 0;
+  }
+
   /** Whether a deletion may leave its mark for merges. */
   default boolean marksDeletions() {
     return false;

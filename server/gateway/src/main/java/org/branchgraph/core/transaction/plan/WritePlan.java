@@ -261,7 +261,7 @@ public final class WritePlan {
     if (draft == null) {
       Page records =
           writes.over(body(id), source.complete(body(id), fetch(body(id), ahead), Part.IN));
-      EntityDraft entity = new EntityDraft(id);
+      EntityDraft entity = new EntityDraft(id, source.forkedAt());
       for (PageCursor record = PageCursor.of(records); record.valid(); record.next()) {
         entity.apply(record.version());
         requestBudget.step(record.value().size());

@@ -241,6 +241,7 @@ public final class Merge {
     long exchangedUntil = request.getFromForkPoint() ? search.lastExchange(target) : 0;
     Edits edits =
         search.reading(fresh, () -> compare(source, bases, exchangedUntil, fibers, outcome));
+    new OwnValues(reads, target, outcome).carry(kind, bases.getFirst(), source);
     if (!request.getFromForkPoint() && search.mayBeTooOld(bases)) {
       long partedAt = ancestry.partedAt(List.of(source, into));
       forEachDifference(source, doubts(source, partedAt, 0)::requireNone);

@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge.rebase;
 
+import org.branchgraph.core.catalog.ClusterVersion;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
@@ -370,6 +371,9 @@ public final class Rebase {
         draft.toBuilder()
             .setRebasedAt(handedOverAt)
             .setRebaseMergedAt(mergedAt)
+            .setRebaseKeptOwnValues(
+                Rebases.knowsOwnValues(old)
+                    && ClusterVersion.isInForce(ClusterVersion.SINCE_0_7_0, catalog.view()))
             .setReplaces(BranchRef.of(old).text())
             .setRebasedFrom(Rebases.firstOfLine(old));
     Rebases.passName(update, old, heir);

@@ -1,5 +1,6 @@
 package org.branchgraph.core.query.push;
 
+import org.branchgraph.core.catalog.Rebases;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import com.google.protobuf.ByteString;
@@ -69,6 +70,11 @@ public final class ColumnScans {
       throw INVALID_ARGUMENT.because(
           ("'%s' was copied onto another snapshot than it was forked from, so it cannot tell its"
                   + " own values from inherited ones; scan it with both, or scan the original")
+              .formatted(transaction.branch().getName()));
+    } else if (scan.getOwn() && !Rebases.knowsOwnValues(transaction.branch())) {
+      throw INVALID_ARGUMENT.because(
+          ("'%s' was rebased by a release before 0.7.0, which did not keep the values that it had"
+                  + " set to the inherited ones; scan it with both, or run it again in a new fork")
               .formatted(transaction.branch().getName()));
     }
     onUse.run();
