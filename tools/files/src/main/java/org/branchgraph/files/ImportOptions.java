@@ -115,6 +115,15 @@ public final class ImportOptions {
   /** Whether a row that looks like a second header is a row. */
   public boolean oneHeader;
 
+  /** What becomes of an apostrophe that may only keep a cell from being a formula. */
+  public enum Apostrophes {
+    KEEP,
+    REMOVE
+  }
+
+  /** Null refuses a file that has one. */
+  public @Nullable Apostrophes apostrophes;
+
   public Charset encoding = StandardCharsets.UTF_8;
 
   // For rows that name no type.

@@ -203,6 +203,14 @@ public final class ImportCommand extends BulkCommand {
     options.oneHeader = one;
   }
 
+  @Option(
+      names = "--apostrophes",
+      paramLabel = "keep|remove",
+      description = "For those that keep a cell from being a formula, as in '-12.")
+  void apostrophes(ImportOptions.Apostrophes apostrophes) {
+    options.apostrophes = apostrophes;
+  }
+
   @Option(names = "--no-header", description = "The columns have no names, and are 1, 2, ...")
   void noHeader(boolean absent) {
     options.header = !absent;

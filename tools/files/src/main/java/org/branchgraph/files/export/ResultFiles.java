@@ -1,5 +1,6 @@
 package org.branchgraph.files.export;
 
+import org.branchgraph.files.values.FormulaMarks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -35,14 +36,6 @@ import org.jspecify.annotations.Nullable;
  * file gets its name only once it is whole. Each method returns the number of rows.
  */
 public final class ResultFiles {
-  /**
-   * Where a spreadsheet may begin a cell that it would run. One that parts cells at semicolons or
-   * tabs ignores the quotes of all columns but the first.
-   */
-  private static final Pattern FORMULA =
-      Pattern.compile(
-          "^(?=[\\t\\r])|(?<![^;\\t\\r\\n])(?=[\\s\\p{Z}\\p{Cf}\"&&[^\\t\\r\\n]]*+[=+\\-@\\uFF1D\\uFF0B\\uFF0D\\uFF20])");
-
   private static final CharMatcher OTHER_SEPARATORS = CharMatcher.anyOf(";\t");
 
   private static final QuoteStrategy QUOTES =
@@ -54,7 +47,7 @@ public final class ResultFiles {
 
         @Override
         public boolean quoteValue(int line, int field, String value) {
-          return value.isBlank() || OTHER_SEPARATORS.matchesAnyOf(value);
+          return !value.equals(value.strip()) || OTHER_SEPARATORS.matchesAnyOf(value);
         }
       };
 
@@ -99,7 +92,7 @@ public final class ResultFiles {
 
   private static String field(Object value) {
     String text = spelt(value);
-    return value instanceof Number ? text : FORMULA.matcher(text).replaceAll("'");
+    return value instanceof Number ? text : FormulaMarks.addTo(text);
   }
 
   /** Text as it is, bytes in Base64, and lists and maps as JSON. */

@@ -1,5 +1,6 @@
 package org.branchgraph.files.read;
 
+import org.branchgraph.files.values.FormulaMarks;
 import static org.branchgraph.files.values.BadValue.quote;
 
 import java.io.IOException;
@@ -107,7 +108,7 @@ final class DelimitedFile implements Table {
         loneTitles.add(line);
         last = header.row(line.number());
         for (int i = 0; i < columns.size(); i++) {
-          String cell = i < cells.size() ? cells.get(i) : "";
+          String cell = i < cells.size() ? meant(cells.get(i), columns.get(i), line) : "";
           last.addText(columns.get(i), cell, line.quoted().get(i));
           filled.set(i, filled.get(i) || !cell.isEmpty());
         }
@@ -121,6 +122,21 @@ final class DelimitedFile implements Table {
       checkForTotals(last);
       checkForEmptyEnd(filled);
     }
+  }
+
+  /** Nothing in a file says whether a query or a spreadsheet has put the apostrophe there. */
+  private String meant(String cell, Column column, Line line) {
+    if (options.apostrophes == ImportOptions.Apostrophes.KEEP || column.isIgnored()) {
+      return cell;
+    }
+    String unmarked = FormulaMarks.removeFrom(cell);
+    if (options.apostrophes == null && !unmarked.equals(cell)) {
+      throw file.error(
+          line.number(),
+          "in column %s, %s has an apostrophe such as keeps a spreadsheet from running it; pass --apostrophes remove if a query wrote the file, or --apostrophes keep"
+              .formatted(quote(column.title), quote(cell)));
+    }
+    return unmarked;
   }
 
   private BadFileException otherHeader(long line) {
