@@ -328,7 +328,7 @@ def link_pieces(
     def stored(_: list[str], wanted: list[str]) -> tuple[Any, dict[str, list[Run]]]:
         if not keyed and not table.attrs:  # They are new, and were not read from anywhere.
             return np.array([], object), {}
-        sources = {source for source in ends[0] if type(source) is str}
+        sources = {source for source in ends[0] if isinstance(source, str)}
         return read(sources, list(map(_link_prop, wanted))).of_links(keyed)
 
     named = table.set_axis(pd.Index(_link_names(ends[: 4 if keyed else 3]), dtype=object))

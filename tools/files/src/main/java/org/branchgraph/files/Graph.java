@@ -1,8 +1,8 @@
 package org.branchgraph.files;
 
-import java.util.function.BiConsumer;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.branchgraph.client.Entity;

@@ -32,7 +32,8 @@ class QueryCsvTest extends MemoryImports {
     options.apostrophes = ImportOptions.Apostrophes.REMOVE;
     load(csv);
     for (List<String> row : rows) {
-      assertThat(graph.entities.get(row.getFirst()).props()).isEqualTo(Map.of("note", row.getLast()));
+      assertThat(graph.entities.get(row.getFirst()).props())
+          .isEqualTo(Map.of("note", row.getLast()));
     }
     options.apostrophes = ImportOptions.Apostrophes.KEEP;
     load(csv);

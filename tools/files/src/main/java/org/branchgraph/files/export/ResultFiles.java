@@ -1,6 +1,5 @@
 package org.branchgraph.files.export;
 
-import org.branchgraph.files.values.FormulaMarks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -24,10 +23,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.schema.MessageType;
+import org.branchgraph.files.values.FormulaMarks;
 import org.branchgraph.files.values.JsonValues;
 import org.jspecify.annotations.Nullable;
 

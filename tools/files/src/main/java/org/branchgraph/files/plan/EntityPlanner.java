@@ -1,6 +1,5 @@
 package org.branchgraph.files.plan;
 
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static org.branchgraph.files.Graph.ROOT;
@@ -11,6 +10,7 @@ import com.google.common.collect.PeekingIterator;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -117,7 +117,11 @@ final class EntityPlanner {
     if (fact.tag() == Tag.ON_BRANCH) {
       return;
     } else if (fact.tag() == Tag.EDITS) {
-      fact.edits().getFirst().getSet().getPropsList().forEach(it -> subject.ownProps.add(it.getName()));
+      fact.edits()
+          .getFirst()
+          .getSet()
+          .getPropsList()
+          .forEach(it -> subject.ownProps.add(it.getName()));
       return;
     } else if (subject.number < 0) {
       subject.number = plan.outline.number(subject.id);
@@ -197,7 +201,8 @@ final class EntityPlanner {
       subject.rows.forEach(
           each -> plan.checkNulls(each, staging.sheet(each).entities, old.props()));
     }
-    boolean hasInherited = plan.tellsOwnProps && !subject.ownProps.containsAll(rest.props().keySet());
+    boolean hasInherited =
+        plan.tellsOwnProps && !subject.ownProps.containsAll(rest.props().keySet());
     change.edit(hasInherited).ifPresent(edit -> write(subject, edit));
   }
 

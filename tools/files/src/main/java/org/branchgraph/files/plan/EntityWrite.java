@@ -78,7 +78,11 @@ public final class EntityWrite {
       return Optional.of(Edit.newBuilder().setCreate(Edits.encode(row)).build());
     }
     boolean retypes = (copiesRoot || !row.type().isEmpty()) && !row.type().equals(stored.type());
-    return hasInherited || retypes || !props.equals(stored.props()) || !stored.kept() || !row.content().isEmpty()
+    return hasInherited
+            || retypes
+            || !props.equals(stored.props())
+            || !stored.kept()
+            || !row.content().isEmpty()
         ? Optional.of(Edits.put(stored, row, props, copiesRoot))
         : Optional.empty();
   }

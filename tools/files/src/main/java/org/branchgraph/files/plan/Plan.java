@@ -1,7 +1,5 @@
 package org.branchgraph.files.plan;
 
-import org.branchgraph.files.values.Names;
-import org.branchgraph.api.SetProps;
 import static org.branchgraph.files.values.BadValue.quote;
 
 import java.io.IOException;
@@ -11,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import org.branchgraph.api.Edit;
+import org.branchgraph.api.SetProps;
 import org.branchgraph.client.Link;
 import org.branchgraph.files.Graph;
 import org.branchgraph.files.ImportOptions;
@@ -26,6 +25,7 @@ import org.branchgraph.files.scratch.Fact.Tag;
 import org.branchgraph.files.scratch.Scratch;
 import org.branchgraph.files.scratch.Sorter;
 import org.branchgraph.files.values.BadValue;
+import org.branchgraph.files.values.Names;
 
 /**
  * The edits that make a branch say what the files say. They follow from the rows and the branch

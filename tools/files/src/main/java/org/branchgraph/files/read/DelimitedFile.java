@@ -1,6 +1,5 @@
 package org.branchgraph.files.read;
 
-import org.branchgraph.files.values.FormulaMarks;
 import static org.branchgraph.files.values.BadValue.quote;
 
 import java.io.IOException;
@@ -20,6 +19,7 @@ import org.branchgraph.files.read.Cells.Line;
 import org.branchgraph.files.read.Column.Role;
 import org.branchgraph.files.values.BadValue;
 import org.branchgraph.files.values.CellType;
+import org.branchgraph.files.values.FormulaMarks;
 import org.branchgraph.files.values.Numerals;
 
 /** Reads CSV and its kin. */

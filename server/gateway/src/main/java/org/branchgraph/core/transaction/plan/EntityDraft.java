@@ -1,11 +1,11 @@
 package org.branchgraph.core.transaction.plan;
 
-import java.util.HashSet;
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.branchgraph.api.Value;
 import org.branchgraph.core.graph.Header;
 import org.branchgraph.core.graph.Keys;
@@ -113,7 +113,9 @@ final class EntityDraft {
     return setSince.getOrDefault(Keys.prop(id, prop), created.getOrDefault(prop, ByteString.EMPTY));
   }
 
-  /** Whether a write would change nothing. A fork's first write makes even an equal value its own. */
+  /**
+   * Whether a write would change nothing. A fork's first write makes even an equal value its own.
+   */
   boolean has(String prop, Value value) {
     ByteString key = Keys.prop(id, prop);
     if (value.getSerializedSize() == 0 && isReborn()) {

@@ -1,8 +1,8 @@
 package org.branchgraph.core.merge.decide;
 
 import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.Sets;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

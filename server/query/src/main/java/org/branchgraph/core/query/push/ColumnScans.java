@@ -1,6 +1,5 @@
 package org.branchgraph.core.query.push;
 
-import org.branchgraph.core.catalog.Rebases;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import com.google.protobuf.ByteString;
@@ -14,6 +13,7 @@ import org.branchgraph.api.Descent;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.PropScan;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
