@@ -3,6 +3,8 @@
 Imports into an empty branch and the benchmark's loader use it. Restores and first mirrors [do not](#what-stands-in-the-way). A first version was left out of the product with a list of 20 gaps;
 it is commit 3d6427bc, and [what a second look found](#what-the-second-look-found) says what was wrong with it.
 
+[Who owns the end of a load](ending-a-load.md) has what changed after 0.6.0: the lease, the rights, and the repair after a seal.
+
 ## The problem
 
 Every byte of an import went through transactions, the log and the write buffer. That took 182 to 640 core-seconds a GB, and wrote each byte 7 to 10 times.

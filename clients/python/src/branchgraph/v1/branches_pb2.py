@@ -14,7 +14,7 @@ _sym_db = _symbol_database.Default()
 from branchgraph.v1 import changes_pb2 as branchgraph_dot_v1_dot_changes__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1d\x62ranchgraph/v1/branches.proto\x12\x0e\x62ranchgraph.v1\x1a\x1c\x62ranchgraph/v1/changes.proto\"V\n\nBranchName\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x12\n\nrequest_id\x18\x02 \x01(\x06\x12&\n\x06ticket\x18\x0f \x01(\x0b\x32\x16.branchgraph.v1.Ticket\"x\n\x15\x44\x65leteBranchesRequest\x12\r\n\x05names\x18\x01 \x03(\t\x12\x14\n\x0cskip_refused\x18\x02 \x01(\x08\x12\x12\n\nrequest_id\x18\x0e \x01(\x06\x12&\n\x06ticket\x18\x0f \x01(\x0b\x32\x16.branchgraph.v1.Ticket\"\x8f\x01\n\x0f\x44\x65letedBranches\x12\r\n\x05\x63ount\x18\x01 \x01(\r\x12=\n\x07refused\x18\x02 \x03(\x0b\x32,.branchgraph.v1.DeletedBranches.RefusedEntry\x1a.\n\x0cRefusedEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t:\x02\x38\x01\"\x85\x03\n\nBranchInfo\x12\n\n\x02id\x18\x01 \x01(\r\x12\x0c\n\x04name\x18\x02 \x01(\t\x12\x0e\n\x06parent\x18\x03 \x01(\t\x12\x11\n\tforked_at\x18\x04 \x01(\x03\x12\x0e\n\x06mirror\x18\x05 \x01(\x08\x12\x11\n\tbest_node\x18\x06 \x01(\t\x12\x10\n\x08partners\x18\x14 \x03(\t\x12\x0f\n\x07writers\x18\x07 \x03(\t\x12\x1b\n\x13\x65xpires_unix_millis\x18\x08 \x01(\x03\x12\x11\n\tparent_id\x18\t \x01(\r\x12\x12\n\ngeneration\x18\n \x01(\x04\x12\x0b\n\x03ref\x18\x0b \x01(\t\x12\r\n\x05owner\x18\x0c \x01(\t\x12\x13\n\x0bunconfirmed\x18\r \x01(\x08\x12\x18\n\x10retention_millis\x18\x0e \x01(\x03\x12\x36\n\x06labels\x18\x46 \x03(\x0b\x32&.branchgraph.v1.BranchInfo.LabelsEntry\x1a-\n\x0bLabelsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t:\x02\x38\x01\"o\n\x08LabelSet\x12\x34\n\x06labels\x18\x01 \x03(\x0b\x32$.branchgraph.v1.LabelSet.LabelsEntry\x1a-\n\x0bLabelsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t:\x02\x38\x01\"\xd2\x01\n\x10SetLabelsRequest\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\x36\n\x03set\x18\x02 \x03(\x0b\x32).branchgraph.v1.SetLabelsRequest.SetEntry\x12\x0e\n\x06remove\x18\x03 \x03(\t\x12\x12\n\nrequest_id\x18\x0e \x01(\x06\x12&\n\x06ticket\x18\x0f \x01(\x0b\x32\x16.branchgraph.v1.Ticket\x1a*\n\x08SetEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t:\x02\x38\x01\":\n\x13ListBranchesRequest\x12\x0e\n\x06\x63ursor\x18\x01 \x01(\t\x12\x13\n\x0bwith_labels\x18\x46 \x01(\x08\"J\n\nBranchList\x12,\n\x08\x62ranches\x18\x01 \x03(\x0b\x32\x1a.branchgraph.v1.BranchInfo\x12\x0e\n\x06\x63ursor\x18\x02 \x01(\t\"\x97\x01\n\x0b\x42ranchUsage\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05owner\x18\x02 \x01(\t\x12\r\n\x05\x62ytes\x18\x03 \x01(\x03\x12\x1a\n\x12\x63ommits_per_second\x18\x04 \x01(\x01\x12\x1e\n\x16last_write_unix_millis\x18\x05 \x01(\x03\x12\x0f\n\x07partial\x18\x06 \x01(\x08\x12\x0f\n\x07\x63ommits\x18\x07 \x01(\x03\"J\n\tUsageList\x12-\n\x08\x62ranches\x18\x01 \x03(\x0b\x32\x1b.branchgraph.v1.BranchUsage\x12\x0e\n\x06\x63ursor\x18\x02 \x01(\t\"\xbf\x02\n\x0b\x46orkRequest\x12\x0e\n\x06parent\x18\x01 \x01(\r\x12\r\n\x05names\x18\x02 \x03(\t\x12\n\n\x02\x61t\x18\x03 \x01(\x03\x12\x12\n\nttl_millis\x18\x04 \x01(\x03\x12\x12\n\nrequest_id\x18\x05 \x01(\x06\x12&\n\x06ticket\x18\x0f \x01(\x0b\x32\x16.branchgraph.v1.Ticket\x12\x19\n\x11parent_generation\x18\x06 \x01(\x04\x12\x18\n\x10\x61llow_clock_leap\x18( \x01(\x08\x12\x37\n\x06labels\x18\x46 \x03(\x0b\x32\'.branchgraph.v1.ForkRequest.LabelsEntry\x1aG\n\x0bLabelsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\'\n\x05value\x18\x02 \x01(\x0b\x32\x18.branchgraph.v1.LabelSet:\x02\x38\x01\"B\n\x0ePrepareRequest\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x10\n\x08incoming\x18\x02 \x01(\x08\x12\x10\n\x08outgoing\x18\x03 \x01(\x08\"V\n\x0cPrepareState\x12\x11\n\tunder_way\x18\x01 \x01(\x08\x12\r\n\x05parts\x18\x02 \x01(\r\x12\x10\n\x08problems\x18\x03 \x03(\t\x12\x12\n\ncold_nodes\x18Z \x01(\r\"\xdd\x01\n\x12\x41lterBranchRequest\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x17\n\nttl_millis\x18\x02 \x01(\x03H\x00\x88\x01\x01\x12;\n\x07writers\x18\x03 \x01(\x0b\x32*.branchgraph.v1.AlterBranchRequest.Writers\x12\x12\n\nrequest_id\x18\x0e \x01(\x06\x12&\n\x06ticket\x18\x0f \x01(\x0b\x32\x16.branchgraph.v1.Ticket\x1a\x18\n\x07Writers\x12\r\n\x05users\x18\x01 \x03(\tB\r\n\x0b_ttl_millis\"n\n\x03Tag\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\x0c\n\x04name\x18\x02 \x01(\t\x12\r\n\x05stamp\x18\x03 \x01(\x03\x12\x12\n\nrequest_id\x18\x04 \x01(\x06\x12&\n\x06ticket\x18\x0f \x01(\x0b\x32\x16.branchgraph.v1.Ticket\",\n\x07TagList\x12!\n\x04tags\x18\x01 \x03(\x0b\x32\x13.branchgraph.v1.Tag\"0\n\x10\x46indStampRequest\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\x0c\n\x04when\x18\x02 \x01(\t2\xe8\t\n\x08\x42ranches\x12H\n\tGetBranch\x12\x1a.branchgraph.v1.BranchName\x1a\x1a.branchgraph.v1.BranchInfo\"\x03\x90\x02\x01\x12T\n\x0cListBranches\x12#.branchgraph.v1.ListBranchesRequest\x1a\x1a.branchgraph.v1.BranchList\"\x03\x90\x02\x01\x12P\n\tListUsage\x12#.branchgraph.v1.ListBranchesRequest\x1a\x19.branchgraph.v1.UsageList\"\x03\x90\x02\x01\x12?\n\x04\x46ork\x12\x1b.branchgraph.v1.ForkRequest\x1a\x1a.branchgraph.v1.BranchList\x12I\n\x0e\x46orkWithLabels\x12\x1b.branchgraph.v1.ForkRequest\x1a\x1a.branchgraph.v1.BranchList\x12\x46\n\tGetLabels\x12\x1a.branchgraph.v1.BranchName\x1a\x18.branchgraph.v1.LabelSet\"\x03\x90\x02\x01\x12I\n\tSetLabels\x12 .branchgraph.v1.SetLabelsRequest\x1a\x1a.branchgraph.v1.BranchInfo\x12L\n\x07Prepare\x12\x1e.branchgraph.v1.PrepareRequest\x1a\x1c.branchgraph.v1.PrepareState\"\x03\x90\x02\x01\x12\x46\n\x0c\x44\x65leteBranch\x12\x1a.branchgraph.v1.BranchName\x1a\x1a.branchgraph.v1.BranchInfo\x12X\n\x0e\x44\x65leteBranches\x12%.branchgraph.v1.DeleteBranchesRequest\x1a\x1f.branchgraph.v1.DeletedBranches\x12H\n\x0eUndeleteBranch\x12\x1a.branchgraph.v1.BranchName\x1a\x1a.branchgraph.v1.BranchInfo\x12\x45\n\x0bPurgeBranch\x12\x1a.branchgraph.v1.BranchName\x1a\x1a.branchgraph.v1.BranchInfo\x12M\n\x0b\x41lterBranch\x12\".branchgraph.v1.AlterBranchRequest\x1a\x1a.branchgraph.v1.BranchInfo\x12\x35\n\tCreateTag\x12\x13.branchgraph.v1.Tag\x1a\x13.branchgraph.v1.Tag\x12\x35\n\tDeleteTag\x12\x13.branchgraph.v1.Tag\x1a\x13.branchgraph.v1.Tag\x12\x44\n\x08ListTags\x12\x1a.branchgraph.v1.BranchName\x1a\x17.branchgraph.v1.TagList\"\x03\x90\x02\x01\x12G\n\tFindStamp\x12 .branchgraph.v1.FindStampRequest\x1a\x13.branchgraph.v1.Tag\"\x03\x90\x02\x01\x42&\n\x13org.branchgraph.apiB\rBranchesProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1d\x62ranchgraph/v1/branches.proto\x12\x0e\x62ranchgraph.v1\x1a\x1c\x62ranchgraph/v1/changes.proto\"V\n\nBranchName\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x12\n\nrequest_id\x18\x02 \x01(\x06\x12&\n\x06ticket\x18\x0f \x01(\x0b\x32\x16.branchgraph.v1.Ticket\"x\n\x15\x44\x65leteBranchesRequest\x12\r\n\x05names\x18\x01 \x03(\t\x12\x14\n\x0cskip_refused\x18\x02 \x01(\x08\x12\x12\n\nrequest_id\x18\x0e \x01(\x06\x12&\n\x06ticket\x18\x0f \x01(\x0b\x32\x16.branchgraph.v1.Ticket\"\x8f\x01\n\x0f\x44\x65letedBranches\x12\r\n\x05\x63ount\x18\x01 \x01(\r\x12=\n\x07refused\x18\x02 \x03(\x0b\x32,.branchgraph.v1.DeletedBranches.RefusedEntry\x1a.\n\x0cRefusedEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t:\x02\x38\x01\"\x96\x03\n\nBranchInfo\x12\n\n\x02id\x18\x01 \x01(\r\x12\x0c\n\x04name\x18\x02 \x01(\t\x12\x0e\n\x06parent\x18\x03 \x01(\t\x12\x11\n\tforked_at\x18\x04 \x01(\x03\x12\x0e\n\x06mirror\x18\x05 \x01(\x08\x12\x11\n\tbest_node\x18\x06 \x01(\t\x12\x10\n\x08partners\x18\x14 \x03(\t\x12\x0f\n\x07writers\x18\x07 \x03(\t\x12\x1b\n\x13\x65xpires_unix_millis\x18\x08 \x01(\x03\x12\x11\n\tparent_id\x18\t \x01(\r\x12\x12\n\ngeneration\x18\n \x01(\x04\x12\x0b\n\x03ref\x18\x0b \x01(\t\x12\r\n\x05owner\x18\x0c \x01(\t\x12\x13\n\x0bunconfirmed\x18\r \x01(\x08\x12\x18\n\x10retention_millis\x18\x0e \x01(\x03\x12\x0f\n\x07loading\x18\x15 \x01(\x08\x12\x36\n\x06labels\x18\x46 \x03(\x0b\x32&.branchgraph.v1.BranchInfo.LabelsEntry\x1a-\n\x0bLabelsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t:\x02\x38\x01\"o\n\x08LabelSet\x12\x34\n\x06labels\x18\x01 \x03(\x0b\x32$.branchgraph.v1.LabelSet.LabelsEntry\x1a-\n\x0bLabelsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t:\x02\x38\x01\"\xd2\x01\n\x10SetLabelsRequest\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\x36\n\x03set\x18\x02 \x03(\x0b\x32).branchgraph.v1.SetLabelsRequest.SetEntry\x12\x0e\n\x06remove\x18\x03 \x03(\t\x12\x12\n\nrequest_id\x18\x0e \x01(\x06\x12&\n\x06ticket\x18\x0f \x01(\x0b\x32\x16.branchgraph.v1.Ticket\x1a*\n\x08SetEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t:\x02\x38\x01\"P\n\x13ListBranchesRequest\x12\x0e\n\x06\x63ursor\x18\x01 \x01(\t\x12\x14\n\x0conly_loading\x18\x02 \x01(\x08\x12\x13\n\x0bwith_labels\x18\x46 \x01(\x08\"J\n\nBranchList\x12,\n\x08\x62ranches\x18\x01 \x03(\x0b\x32\x1a.branchgraph.v1.BranchInfo\x12\x0e\n\x06\x63ursor\x18\x02 \x01(\t\"\x97\x01\n\x0b\x42ranchUsage\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05owner\x18\x02 \x01(\t\x12\r\n\x05\x62ytes\x18\x03 \x01(\x03\x12\x1a\n\x12\x63ommits_per_second\x18\x04 \x01(\x01\x12\x1e\n\x16last_write_unix_millis\x18\x05 \x01(\x03\x12\x0f\n\x07partial\x18\x06 \x01(\x08\x12\x0f\n\x07\x63ommits\x18\x07 \x01(\x03\"J\n\tUsageList\x12-\n\x08\x62ranches\x18\x01 \x03(\x0b\x32\x1b.branchgraph.v1.BranchUsage\x12\x0e\n\x06\x63ursor\x18\x02 \x01(\t\"\xbf\x02\n\x0b\x46orkRequest\x12\x0e\n\x06parent\x18\x01 \x01(\r\x12\r\n\x05names\x18\x02 \x03(\t\x12\n\n\x02\x61t\x18\x03 \x01(\x03\x12\x12\n\nttl_millis\x18\x04 \x01(\x03\x12\x12\n\nrequest_id\x18\x05 \x01(\x06\x12&\n\x06ticket\x18\x0f \x01(\x0b\x32\x16.branchgraph.v1.Ticket\x12\x19\n\x11parent_generation\x18\x06 \x01(\x04\x12\x18\n\x10\x61llow_clock_leap\x18( \x01(\x08\x12\x37\n\x06labels\x18\x46 \x03(\x0b\x32\'.branchgraph.v1.ForkRequest.LabelsEntry\x1aG\n\x0bLabelsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\'\n\x05value\x18\x02 \x01(\x0b\x32\x18.branchgraph.v1.LabelSet:\x02\x38\x01\"B\n\x0ePrepareRequest\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x10\n\x08incoming\x18\x02 \x01(\x08\x12\x10\n\x08outgoing\x18\x03 \x01(\x08\"V\n\x0cPrepareState\x12\x11\n\tunder_way\x18\x01 \x01(\x08\x12\r\n\x05parts\x18\x02 \x01(\r\x12\x10\n\x08problems\x18\x03 \x03(\t\x12\x12\n\ncold_nodes\x18Z \x01(\r\"\xdd\x01\n\x12\x41lterBranchRequest\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x17\n\nttl_millis\x18\x02 \x01(\x03H\x00\x88\x01\x01\x12;\n\x07writers\x18\x03 \x01(\x0b\x32*.branchgraph.v1.AlterBranchRequest.Writers\x12\x12\n\nrequest_id\x18\x0e \x01(\x06\x12&\n\x06ticket\x18\x0f \x01(\x0b\x32\x16.branchgraph.v1.Ticket\x1a\x18\n\x07Writers\x12\r\n\x05users\x18\x01 \x03(\tB\r\n\x0b_ttl_millis\"n\n\x03Tag\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\x0c\n\x04name\x18\x02 \x01(\t\x12\r\n\x05stamp\x18\x03 \x01(\x03\x12\x12\n\nrequest_id\x18\x04 \x01(\x06\x12&\n\x06ticket\x18\x0f \x01(\x0b\x32\x16.branchgraph.v1.Ticket\",\n\x07TagList\x12!\n\x04tags\x18\x01 \x03(\x0b\x32\x13.branchgraph.v1.Tag\"0\n\x10\x46indStampRequest\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\x0c\n\x04when\x18\x02 \x01(\t2\xe8\t\n\x08\x42ranches\x12H\n\tGetBranch\x12\x1a.branchgraph.v1.BranchName\x1a\x1a.branchgraph.v1.BranchInfo\"\x03\x90\x02\x01\x12T\n\x0cListBranches\x12#.branchgraph.v1.ListBranchesRequest\x1a\x1a.branchgraph.v1.BranchList\"\x03\x90\x02\x01\x12P\n\tListUsage\x12#.branchgraph.v1.ListBranchesRequest\x1a\x19.branchgraph.v1.UsageList\"\x03\x90\x02\x01\x12?\n\x04\x46ork\x12\x1b.branchgraph.v1.ForkRequest\x1a\x1a.branchgraph.v1.BranchList\x12I\n\x0e\x46orkWithLabels\x12\x1b.branchgraph.v1.ForkRequest\x1a\x1a.branchgraph.v1.BranchList\x12\x46\n\tGetLabels\x12\x1a.branchgraph.v1.BranchName\x1a\x18.branchgraph.v1.LabelSet\"\x03\x90\x02\x01\x12I\n\tSetLabels\x12 .branchgraph.v1.SetLabelsRequest\x1a\x1a.branchgraph.v1.BranchInfo\x12L\n\x07Prepare\x12\x1e.branchgraph.v1.PrepareRequest\x1a\x1c.branchgraph.v1.PrepareState\"\x03\x90\x02\x01\x12\x46\n\x0c\x44\x65leteBranch\x12\x1a.branchgraph.v1.BranchName\x1a\x1a.branchgraph.v1.BranchInfo\x12X\n\x0e\x44\x65leteBranches\x12%.branchgraph.v1.DeleteBranchesRequest\x1a\x1f.branchgraph.v1.DeletedBranches\x12H\n\x0eUndeleteBranch\x12\x1a.branchgraph.v1.BranchName\x1a\x1a.branchgraph.v1.BranchInfo\x12\x45\n\x0bPurgeBranch\x12\x1a.branchgraph.v1.BranchName\x1a\x1a.branchgraph.v1.BranchInfo\x12M\n\x0b\x41lterBranch\x12\".branchgraph.v1.AlterBranchRequest\x1a\x1a.branchgraph.v1.BranchInfo\x12\x35\n\tCreateTag\x12\x13.branchgraph.v1.Tag\x1a\x13.branchgraph.v1.Tag\x12\x35\n\tDeleteTag\x12\x13.branchgraph.v1.Tag\x1a\x13.branchgraph.v1.Tag\x12\x44\n\x08ListTags\x12\x1a.branchgraph.v1.BranchName\x1a\x17.branchgraph.v1.TagList\"\x03\x90\x02\x01\x12G\n\tFindStamp\x12 .branchgraph.v1.FindStampRequest\x1a\x13.branchgraph.v1.Tag\"\x03\x90\x02\x01\x42&\n\x13org.branchgraph.apiB\rBranchesProtoP\x01\x62\x06proto3')
 
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, globals())
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'branchgraph.v1.branches_pb2', globals())
@@ -55,43 +55,43 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   _DELETEDBRANCHES_REFUSEDENTRY._serialized_start=387
   _DELETEDBRANCHES_REFUSEDENTRY._serialized_end=433
   _BRANCHINFO._serialized_start=436
-  _BRANCHINFO._serialized_end=825
-  _BRANCHINFO_LABELSENTRY._serialized_start=780
-  _BRANCHINFO_LABELSENTRY._serialized_end=825
-  _LABELSET._serialized_start=827
-  _LABELSET._serialized_end=938
-  _LABELSET_LABELSENTRY._serialized_start=780
-  _LABELSET_LABELSENTRY._serialized_end=825
-  _SETLABELSREQUEST._serialized_start=941
-  _SETLABELSREQUEST._serialized_end=1151
-  _SETLABELSREQUEST_SETENTRY._serialized_start=1109
-  _SETLABELSREQUEST_SETENTRY._serialized_end=1151
-  _LISTBRANCHESREQUEST._serialized_start=1153
-  _LISTBRANCHESREQUEST._serialized_end=1211
-  _BRANCHLIST._serialized_start=1213
-  _BRANCHLIST._serialized_end=1287
-  _BRANCHUSAGE._serialized_start=1290
-  _BRANCHUSAGE._serialized_end=1441
-  _USAGELIST._serialized_start=1443
-  _USAGELIST._serialized_end=1517
-  _FORKREQUEST._serialized_start=1520
-  _FORKREQUEST._serialized_end=1839
-  _FORKREQUEST_LABELSENTRY._serialized_start=1768
-  _FORKREQUEST_LABELSENTRY._serialized_end=1839
-  _PREPAREREQUEST._serialized_start=1841
-  _PREPAREREQUEST._serialized_end=1907
-  _PREPARESTATE._serialized_start=1909
-  _PREPARESTATE._serialized_end=1995
-  _ALTERBRANCHREQUEST._serialized_start=1998
-  _ALTERBRANCHREQUEST._serialized_end=2219
-  _ALTERBRANCHREQUEST_WRITERS._serialized_start=2180
-  _ALTERBRANCHREQUEST_WRITERS._serialized_end=2204
-  _TAG._serialized_start=2221
-  _TAG._serialized_end=2331
-  _TAGLIST._serialized_start=2333
-  _TAGLIST._serialized_end=2377
-  _FINDSTAMPREQUEST._serialized_start=2379
-  _FINDSTAMPREQUEST._serialized_end=2427
-  _BRANCHES._serialized_start=2430
-  _BRANCHES._serialized_end=3686
+  _BRANCHINFO._serialized_end=842
+  _BRANCHINFO_LABELSENTRY._serialized_start=797
+  _BRANCHINFO_LABELSENTRY._serialized_end=842
+  _LABELSET._serialized_start=844
+  _LABELSET._serialized_end=955
+  _LABELSET_LABELSENTRY._serialized_start=797
+  _LABELSET_LABELSENTRY._serialized_end=842
+  _SETLABELSREQUEST._serialized_start=958
+  _SETLABELSREQUEST._serialized_end=1168
+  _SETLABELSREQUEST_SETENTRY._serialized_start=1126
+  _SETLABELSREQUEST_SETENTRY._serialized_end=1168
+  _LISTBRANCHESREQUEST._serialized_start=1170
+  _LISTBRANCHESREQUEST._serialized_end=1250
+  _BRANCHLIST._serialized_start=1252
+  _BRANCHLIST._serialized_end=1326
+  _BRANCHUSAGE._serialized_start=1329
+  _BRANCHUSAGE._serialized_end=1480
+  _USAGELIST._serialized_start=1482
+  _USAGELIST._serialized_end=1556
+  _FORKREQUEST._serialized_start=1559
+  _FORKREQUEST._serialized_end=1878
+  _FORKREQUEST_LABELSENTRY._serialized_start=1807
+  _FORKREQUEST_LABELSENTRY._serialized_end=1878
+  _PREPAREREQUEST._serialized_start=1880
+  _PREPAREREQUEST._serialized_end=1946
+  _PREPARESTATE._serialized_start=1948
+  _PREPARESTATE._serialized_end=2034
+  _ALTERBRANCHREQUEST._serialized_start=2037
+  _ALTERBRANCHREQUEST._serialized_end=2258
+  _ALTERBRANCHREQUEST_WRITERS._serialized_start=2219
+  _ALTERBRANCHREQUEST_WRITERS._serialized_end=2243
+  _TAG._serialized_start=2260
+  _TAG._serialized_end=2370
+  _TAGLIST._serialized_start=2372
+  _TAGLIST._serialized_end=2416
+  _FINDSTAMPREQUEST._serialized_start=2418
+  _FINDSTAMPREQUEST._serialized_end=2466
+  _BRANCHES._serialized_start=2469
+  _BRANCHES._serialized_end=3725
 # @@protoc_insertion_point(module_scope)

@@ -26,7 +26,7 @@ class AlterBranchRequest(_message.Message):
     def __init__(self, name: _Optional[str] = ..., ttl_millis: _Optional[int] = ..., writers: _Optional[_Union[AlterBranchRequest.Writers, _Mapping]] = ..., request_id: _Optional[int] = ..., ticket: _Optional[_Union[_changes_pb2.Ticket, _Mapping]] = ...) -> None: ...
 
 class BranchInfo(_message.Message):
-    __slots__ = ["best_node", "expires_unix_millis", "forked_at", "generation", "id", "labels", "mirror", "name", "owner", "parent", "parent_id", "partners", "ref", "retention_millis", "unconfirmed", "writers"]
+    __slots__ = ["best_node", "expires_unix_millis", "forked_at", "generation", "id", "labels", "loading", "mirror", "name", "owner", "parent", "parent_id", "partners", "ref", "retention_millis", "unconfirmed", "writers"]
     class LabelsEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -40,6 +40,7 @@ class BranchInfo(_message.Message):
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     LABELS_FIELD_NUMBER: _ClassVar[int]
+    LOADING_FIELD_NUMBER: _ClassVar[int]
     MIRROR_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     OWNER_FIELD_NUMBER: _ClassVar[int]
@@ -56,6 +57,7 @@ class BranchInfo(_message.Message):
     generation: int
     id: int
     labels: _containers.ScalarMap[str, str]
+    loading: bool
     mirror: bool
     name: str
     owner: str
@@ -66,7 +68,7 @@ class BranchInfo(_message.Message):
     retention_millis: int
     unconfirmed: bool
     writers: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., parent: _Optional[str] = ..., forked_at: _Optional[int] = ..., mirror: bool = ..., best_node: _Optional[str] = ..., partners: _Optional[_Iterable[str]] = ..., writers: _Optional[_Iterable[str]] = ..., expires_unix_millis: _Optional[int] = ..., parent_id: _Optional[int] = ..., generation: _Optional[int] = ..., ref: _Optional[str] = ..., owner: _Optional[str] = ..., unconfirmed: bool = ..., retention_millis: _Optional[int] = ..., labels: _Optional[_Mapping[str, str]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., parent: _Optional[str] = ..., forked_at: _Optional[int] = ..., mirror: bool = ..., best_node: _Optional[str] = ..., partners: _Optional[_Iterable[str]] = ..., writers: _Optional[_Iterable[str]] = ..., expires_unix_millis: _Optional[int] = ..., parent_id: _Optional[int] = ..., generation: _Optional[int] = ..., ref: _Optional[str] = ..., owner: _Optional[str] = ..., unconfirmed: bool = ..., retention_millis: _Optional[int] = ..., loading: bool = ..., labels: _Optional[_Mapping[str, str]] = ...) -> None: ...
 
 class BranchList(_message.Message):
     __slots__ = ["branches", "cursor"]
@@ -182,12 +184,14 @@ class LabelSet(_message.Message):
     def __init__(self, labels: _Optional[_Mapping[str, str]] = ...) -> None: ...
 
 class ListBranchesRequest(_message.Message):
-    __slots__ = ["cursor", "with_labels"]
+    __slots__ = ["cursor", "only_loading", "with_labels"]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
+    ONLY_LOADING_FIELD_NUMBER: _ClassVar[int]
     WITH_LABELS_FIELD_NUMBER: _ClassVar[int]
     cursor: str
+    only_loading: bool
     with_labels: bool
-    def __init__(self, cursor: _Optional[str] = ..., with_labels: bool = ...) -> None: ...
+    def __init__(self, cursor: _Optional[str] = ..., only_loading: bool = ..., with_labels: bool = ...) -> None: ...
 
 class PrepareRequest(_message.Message):
     __slots__ = ["incoming", "name", "outgoing"]

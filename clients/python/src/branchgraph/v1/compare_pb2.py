@@ -15,7 +15,7 @@ from branchgraph.v1 import files_pb2 as branchgraph_dot_v1_dot_files__pb2
 from branchgraph.v1 import graph_pb2 as branchgraph_dot_v1_dot_graph__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1c\x62ranchgraph/v1/compare.proto\x12\x0e\x62ranchgraph.v1\x1a\x1a\x62ranchgraph/v1/files.proto\x1a\x1a\x62ranchgraph/v1/graph.proto\"0\n\x10SnapshotsRequest\x12\x10\n\x08\x62ranches\x18\x01 \x03(\t\x12\n\n\x02\x61t\x18\x02 \x01(\x03\")\n\x08Snapshot\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\r\x12\r\n\x05stamp\x18\x02 \x01(\x03\"v\n\rNamedSnapshot\x12\x0c\n\x04name\x18\x01 \x01(\t\x12*\n\x08snapshot\x18\x02 \x01(\x0b\x32\x18.branchgraph.v1.Snapshot\x12+\n\tancestors\x18\x03 \x03(\x0b\x32\x18.branchgraph.v1.Snapshot\"@\n\x0cSnapshotList\x12\x30\n\tsnapshots\x18\x01 \x03(\x0b\x32\x1d.branchgraph.v1.NamedSnapshot\"0\n\x05Range\x12\x0c\n\x04\x66rom\x18\x01 \x01(\x0c\x12\n\n\x02to\x18\x02 \x01(\x0c\x12\r\n\x05\x63\x61rry\x18\x03 \x01(\x0c\"\x83\x02\n\x0bPageRequest\x12&\n\x04\x66rom\x18\x01 \x01(\x0b\x32\x18.branchgraph.v1.Snapshot\x12$\n\x02to\x18\x02 \x01(\x0b\x32\x18.branchgraph.v1.Snapshot\x12$\n\x05range\x18\x03 \x01(\x0b\x32\x15.branchgraph.v1.Range\x12\r\n\x05limit\x18\x04 \x01(\r\x12\x0c\n\x04keep\x18\x05 \x01(\x03\x12\'\n\x04only\x18\x06 \x01(\x0b\x32\x19.branchgraph.v1.Selection\x12+\n\talso_from\x18\x46 \x03(\x0b\x32\x18.branchgraph.v1.Snapshot\x12\r\n\x05\x66iles\x18Z \x03(\t\")\n\tSelection\x12\r\n\x05types\x18\x01 \x03(\t\x12\r\n\x05props\x18\x02 \x03(\t\"\x8e\x01\n\x0b\x45ntityState\x12\x0c\n\x04type\x18\x01 \x01(\t\x12#\n\x05props\x18\x02 \x03(\x0b\x32\x14.branchgraph.v1.Prop\x12\x14\n\x0c\x63ontent_size\x18\x03 \x01(\x04\x12\x14\n\x0c\x63ontent_hash\x18\x04 \x01(\x0c\x12\x0c\n\x04kept\x18\x05 \x01(\x08\x12\x12\n\nsummarized\x18\x06 \x01(\x08\"\xa0\x01\n\x0c\x45ntityChange\x12\n\n\x02id\x18\x01 \x01(\t\x12+\n\x06\x62\x65\x66ore\x18\x02 \x01(\x0b\x32\x1b.branchgraph.v1.EntityState\x12*\n\x05\x61\x66ter\x18\x03 \x01(\x0b\x32\x1b.branchgraph.v1.EntityState\x12+\n\x06\x61rrays\x18\x32 \x03(\x0b\x32\x1b.branchgraph.v1.ArrayChange\"W\n\nLinkChange\x12$\n\x06\x62\x65\x66ore\x18\x01 \x01(\x0b\x32\x14.branchgraph.v1.Link\x12#\n\x05\x61\x66ter\x18\x02 \x01(\x0b\x32\x14.branchgraph.v1.Link\"\xa0\x01\n\x08\x44iffPage\x12.\n\x08\x65ntities\x18\x01 \x03(\x0b\x32\x1c.branchgraph.v1.EntityChange\x12)\n\x05links\x18\x02 \x03(\x0b\x32\x1a.branchgraph.v1.LinkChange\x12#\n\x04rest\x18\x03 \x01(\x0b\x32\x15.branchgraph.v1.Range\x12\x14\n\x0chides_chunks\x18Z \x01(\x08\"m\n\nDigestPage\x12\x0c\n\x04high\x18\x01 \x01(\x06\x12\x0b\n\x03low\x18\x02 \x01(\x06\x12\x10\n\x08\x65ntities\x18\x03 \x01(\x12\x12\r\n\x05links\x18\x04 \x01(\x12\x12#\n\x04rest\x18\x05 \x01(\x0b\x32\x15.branchgraph.v1.Range\"\x7f\n\tCheckPage\x12\x10\n\x08problems\x18\x01 \x03(\t\x12\x13\n\x0bunreachable\x18\x02 \x03(\t\x12\x0f\n\x07records\x18\x03 \x01(\x04\x12#\n\x04rest\x18\x04 \x01(\x0b\x32\x15.branchgraph.v1.Range\x12\x15\n\rdamaged_files\x18Z \x03(\t\"K\n\x0eHistoryRequest\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\t\x12\r\n\x05limit\x18\x03 \x01(\r\x12\x0e\n\x06\x62\x65\x66ore\x18\x04 \x01(\x03\"\xa1\x01\n\x08Revision\x12\r\n\x05stamp\x18\x01 \x01(\x03\x12\x13\n\x0bunix_millis\x18\x02 \x01(\x03\x12\x13\n\x0bunix_micros\x18\x0f \x01(\x03\x12\x0e\n\x06\x62ranch\x18\x03 \x01(\t\x12,\n\x06\x63hange\x18\x04 \x01(\x0b\x32\x1c.branchgraph.v1.EntityChange\x12\x0e\n\x06\x61uthor\x18\x05 \x01(\t\x12\x0e\n\x06\x66olded\x18\x06 \x01(\x08\"F\n\tRevisions\x12+\n\trevisions\x18\x01 \x03(\x0b\x32\x18.branchgraph.v1.Revision\x12\x0c\n\x04more\x18\x02 \x01(\x08\"L\n\x0cTableRequest\x12\x10\n\x08\x62ranches\x18\x01 \x03(\t\x12\x0b\n\x03ids\x18\x02 \x03(\t\x12\r\n\x05props\x18\x03 \x03(\t\x12\x0e\n\x06\x63ursor\x18\x04 \x01(\t\"i\n\x08TableRow\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\r\n\x05stamp\x18\x02 \x01(\x03\x12\n\n\x02id\x18\x03 \x01(\t\x12\r\n\x05\x66ound\x18\x04 \x01(\x08\x12#\n\x05props\x18\x05 \x03(\x0b\x32\x14.branchgraph.v1.Prop\"C\n\tTablePage\x12&\n\x04rows\x18\x01 \x03(\x0b\x32\x18.branchgraph.v1.TableRow\x12\x0e\n\x06\x63ursor\x18\x02 \x01(\t2\x92\x04\n\x07\x43ompare\x12P\n\tSnapshots\x12 .branchgraph.v1.SnapshotsRequest\x1a\x1c.branchgraph.v1.SnapshotList\"\x03\x90\x02\x01\x12\x42\n\x04\x44iff\x12\x1b.branchgraph.v1.PageRequest\x1a\x18.branchgraph.v1.DiffPage\"\x03\x90\x02\x01\x12\x46\n\x06\x44igest\x12\x1b.branchgraph.v1.PageRequest\x1a\x1a.branchgraph.v1.DigestPage\"\x03\x90\x02\x01\x12I\n\nCheckGraph\x12\x1b.branchgraph.v1.PageRequest\x1a\x19.branchgraph.v1.CheckPage\"\x03\x90\x02\x01\x12L\n\rCheckReplicas\x12\x1b.branchgraph.v1.PageRequest\x1a\x19.branchgraph.v1.CheckPage\"\x03\x90\x02\x01\x12I\n\x07History\x12\x1e.branchgraph.v1.HistoryRequest\x1a\x19.branchgraph.v1.Revisions\"\x03\x90\x02\x01\x12\x45\n\x05Table\x12\x1c.branchgraph.v1.TableRequest\x1a\x19.branchgraph.v1.TablePage\"\x03\x90\x02\x01\x42%\n\x13org.branchgraph.apiB\x0c\x43ompareProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1c\x62ranchgraph/v1/compare.proto\x12\x0e\x62ranchgraph.v1\x1a\x1a\x62ranchgraph/v1/files.proto\x1a\x1a\x62ranchgraph/v1/graph.proto\"F\n\x10SnapshotsRequest\x12\x10\n\x08\x62ranches\x18\x01 \x03(\t\x12\n\n\x02\x61t\x18\x02 \x01(\x03\x12\x14\n\x0c\x62\x65\x66ore_loads\x18\x03 \x01(\x08\")\n\x08Snapshot\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\r\x12\r\n\x05stamp\x18\x02 \x01(\x03\"v\n\rNamedSnapshot\x12\x0c\n\x04name\x18\x01 \x01(\t\x12*\n\x08snapshot\x18\x02 \x01(\x0b\x32\x18.branchgraph.v1.Snapshot\x12+\n\tancestors\x18\x03 \x03(\x0b\x32\x18.branchgraph.v1.Snapshot\"@\n\x0cSnapshotList\x12\x30\n\tsnapshots\x18\x01 \x03(\x0b\x32\x1d.branchgraph.v1.NamedSnapshot\"0\n\x05Range\x12\x0c\n\x04\x66rom\x18\x01 \x01(\x0c\x12\n\n\x02to\x18\x02 \x01(\x0c\x12\r\n\x05\x63\x61rry\x18\x03 \x01(\x0c\"\x83\x02\n\x0bPageRequest\x12&\n\x04\x66rom\x18\x01 \x01(\x0b\x32\x18.branchgraph.v1.Snapshot\x12$\n\x02to\x18\x02 \x01(\x0b\x32\x18.branchgraph.v1.Snapshot\x12$\n\x05range\x18\x03 \x01(\x0b\x32\x15.branchgraph.v1.Range\x12\r\n\x05limit\x18\x04 \x01(\r\x12\x0c\n\x04keep\x18\x05 \x01(\x03\x12\'\n\x04only\x18\x06 \x01(\x0b\x32\x19.branchgraph.v1.Selection\x12+\n\talso_from\x18\x46 \x03(\x0b\x32\x18.branchgraph.v1.Snapshot\x12\r\n\x05\x66iles\x18Z \x03(\t\")\n\tSelection\x12\r\n\x05types\x18\x01 \x03(\t\x12\r\n\x05props\x18\x02 \x03(\t\"\x8e\x01\n\x0b\x45ntityState\x12\x0c\n\x04type\x18\x01 \x01(\t\x12#\n\x05props\x18\x02 \x03(\x0b\x32\x14.branchgraph.v1.Prop\x12\x14\n\x0c\x63ontent_size\x18\x03 \x01(\x04\x12\x14\n\x0c\x63ontent_hash\x18\x04 \x01(\x0c\x12\x0c\n\x04kept\x18\x05 \x01(\x08\x12\x12\n\nsummarized\x18\x06 \x01(\x08\"\xa0\x01\n\x0c\x45ntityChange\x12\n\n\x02id\x18\x01 \x01(\t\x12+\n\x06\x62\x65\x66ore\x18\x02 \x01(\x0b\x32\x1b.branchgraph.v1.EntityState\x12*\n\x05\x61\x66ter\x18\x03 \x01(\x0b\x32\x1b.branchgraph.v1.EntityState\x12+\n\x06\x61rrays\x18\x32 \x03(\x0b\x32\x1b.branchgraph.v1.ArrayChange\"W\n\nLinkChange\x12$\n\x06\x62\x65\x66ore\x18\x01 \x01(\x0b\x32\x14.branchgraph.v1.Link\x12#\n\x05\x61\x66ter\x18\x02 \x01(\x0b\x32\x14.branchgraph.v1.Link\"\xa0\x01\n\x08\x44iffPage\x12.\n\x08\x65ntities\x18\x01 \x03(\x0b\x32\x1c.branchgraph.v1.EntityChange\x12)\n\x05links\x18\x02 \x03(\x0b\x32\x1a.branchgraph.v1.LinkChange\x12#\n\x04rest\x18\x03 \x01(\x0b\x32\x15.branchgraph.v1.Range\x12\x14\n\x0chides_chunks\x18Z \x01(\x08\"m\n\nDigestPage\x12\x0c\n\x04high\x18\x01 \x01(\x06\x12\x0b\n\x03low\x18\x02 \x01(\x06\x12\x10\n\x08\x65ntities\x18\x03 \x01(\x12\x12\r\n\x05links\x18\x04 \x01(\x12\x12#\n\x04rest\x18\x05 \x01(\x0b\x32\x15.branchgraph.v1.Range\"\x7f\n\tCheckPage\x12\x10\n\x08problems\x18\x01 \x03(\t\x12\x13\n\x0bunreachable\x18\x02 \x03(\t\x12\x0f\n\x07records\x18\x03 \x01(\x04\x12#\n\x04rest\x18\x04 \x01(\x0b\x32\x15.branchgraph.v1.Range\x12\x15\n\rdamaged_files\x18Z \x03(\t\"K\n\x0eHistoryRequest\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\t\x12\r\n\x05limit\x18\x03 \x01(\r\x12\x0e\n\x06\x62\x65\x66ore\x18\x04 \x01(\x03\"\xa1\x01\n\x08Revision\x12\r\n\x05stamp\x18\x01 \x01(\x03\x12\x13\n\x0bunix_millis\x18\x02 \x01(\x03\x12\x13\n\x0bunix_micros\x18\x0f \x01(\x03\x12\x0e\n\x06\x62ranch\x18\x03 \x01(\t\x12,\n\x06\x63hange\x18\x04 \x01(\x0b\x32\x1c.branchgraph.v1.EntityChange\x12\x0e\n\x06\x61uthor\x18\x05 \x01(\t\x12\x0e\n\x06\x66olded\x18\x06 \x01(\x08\"F\n\tRevisions\x12+\n\trevisions\x18\x01 \x03(\x0b\x32\x18.branchgraph.v1.Revision\x12\x0c\n\x04more\x18\x02 \x01(\x08\"L\n\x0cTableRequest\x12\x10\n\x08\x62ranches\x18\x01 \x03(\t\x12\x0b\n\x03ids\x18\x02 \x03(\t\x12\r\n\x05props\x18\x03 \x03(\t\x12\x0e\n\x06\x63ursor\x18\x04 \x01(\t\"i\n\x08TableRow\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\r\n\x05stamp\x18\x02 \x01(\x03\x12\n\n\x02id\x18\x03 \x01(\t\x12\r\n\x05\x66ound\x18\x04 \x01(\x08\x12#\n\x05props\x18\x05 \x03(\x0b\x32\x14.branchgraph.v1.Prop\"C\n\tTablePage\x12&\n\x04rows\x18\x01 \x03(\x0b\x32\x18.branchgraph.v1.TableRow\x12\x0e\n\x06\x63ursor\x18\x02 \x01(\t2\x92\x04\n\x07\x43ompare\x12P\n\tSnapshots\x12 .branchgraph.v1.SnapshotsRequest\x1a\x1c.branchgraph.v1.SnapshotList\"\x03\x90\x02\x01\x12\x42\n\x04\x44iff\x12\x1b.branchgraph.v1.PageRequest\x1a\x18.branchgraph.v1.DiffPage\"\x03\x90\x02\x01\x12\x46\n\x06\x44igest\x12\x1b.branchgraph.v1.PageRequest\x1a\x1a.branchgraph.v1.DigestPage\"\x03\x90\x02\x01\x12I\n\nCheckGraph\x12\x1b.branchgraph.v1.PageRequest\x1a\x19.branchgraph.v1.CheckPage\"\x03\x90\x02\x01\x12L\n\rCheckReplicas\x12\x1b.branchgraph.v1.PageRequest\x1a\x19.branchgraph.v1.CheckPage\"\x03\x90\x02\x01\x12I\n\x07History\x12\x1e.branchgraph.v1.HistoryRequest\x1a\x19.branchgraph.v1.Revisions\"\x03\x90\x02\x01\x12\x45\n\x05Table\x12\x1c.branchgraph.v1.TableRequest\x1a\x19.branchgraph.v1.TablePage\"\x03\x90\x02\x01\x42%\n\x13org.branchgraph.apiB\x0c\x43ompareProtoP\x01\x62\x06proto3')
 
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, globals())
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'branchgraph.v1.compare_pb2', globals())
@@ -38,43 +38,43 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   _COMPARE.methods_by_name['Table']._options = None
   _COMPARE.methods_by_name['Table']._serialized_options = b'\220\002\001'
   _SNAPSHOTSREQUEST._serialized_start=104
-  _SNAPSHOTSREQUEST._serialized_end=152
-  _SNAPSHOT._serialized_start=154
-  _SNAPSHOT._serialized_end=195
-  _NAMEDSNAPSHOT._serialized_start=197
-  _NAMEDSNAPSHOT._serialized_end=315
-  _SNAPSHOTLIST._serialized_start=317
-  _SNAPSHOTLIST._serialized_end=381
-  _RANGE._serialized_start=383
-  _RANGE._serialized_end=431
-  _PAGEREQUEST._serialized_start=434
-  _PAGEREQUEST._serialized_end=693
-  _SELECTION._serialized_start=695
-  _SELECTION._serialized_end=736
-  _ENTITYSTATE._serialized_start=739
-  _ENTITYSTATE._serialized_end=881
-  _ENTITYCHANGE._serialized_start=884
-  _ENTITYCHANGE._serialized_end=1044
-  _LINKCHANGE._serialized_start=1046
-  _LINKCHANGE._serialized_end=1133
-  _DIFFPAGE._serialized_start=1136
-  _DIFFPAGE._serialized_end=1296
-  _DIGESTPAGE._serialized_start=1298
-  _DIGESTPAGE._serialized_end=1407
-  _CHECKPAGE._serialized_start=1409
-  _CHECKPAGE._serialized_end=1536
-  _HISTORYREQUEST._serialized_start=1538
-  _HISTORYREQUEST._serialized_end=1613
-  _REVISION._serialized_start=1616
-  _REVISION._serialized_end=1777
-  _REVISIONS._serialized_start=1779
-  _REVISIONS._serialized_end=1849
-  _TABLEREQUEST._serialized_start=1851
-  _TABLEREQUEST._serialized_end=1927
-  _TABLEROW._serialized_start=1929
-  _TABLEROW._serialized_end=2034
-  _TABLEPAGE._serialized_start=2036
-  _TABLEPAGE._serialized_end=2103
-  _COMPARE._serialized_start=2106
-  _COMPARE._serialized_end=2636
+  _SNAPSHOTSREQUEST._serialized_end=174
+  _SNAPSHOT._serialized_start=176
+  _SNAPSHOT._serialized_end=217
+  _NAMEDSNAPSHOT._serialized_start=219
+  _NAMEDSNAPSHOT._serialized_end=337
+  _SNAPSHOTLIST._serialized_start=339
+  _SNAPSHOTLIST._serialized_end=403
+  _RANGE._serialized_start=405
+  _RANGE._serialized_end=453
+  _PAGEREQUEST._serialized_start=456
+  _PAGEREQUEST._serialized_end=715
+  _SELECTION._serialized_start=717
+  _SELECTION._serialized_end=758
+  _ENTITYSTATE._serialized_start=761
+  _ENTITYSTATE._serialized_end=903
+  _ENTITYCHANGE._serialized_start=906
+  _ENTITYCHANGE._serialized_end=1066
+  _LINKCHANGE._serialized_start=1068
+  _LINKCHANGE._serialized_end=1155
+  _DIFFPAGE._serialized_start=1158
+  _DIFFPAGE._serialized_end=1318
+  _DIGESTPAGE._serialized_start=1320
+  _DIGESTPAGE._serialized_end=1429
+  _CHECKPAGE._serialized_start=1431
+  _CHECKPAGE._serialized_end=1558
+  _HISTORYREQUEST._serialized_start=1560
+  _HISTORYREQUEST._serialized_end=1635
+  _REVISION._serialized_start=1638
+  _REVISION._serialized_end=1799
+  _REVISIONS._serialized_start=1801
+  _REVISIONS._serialized_end=1871
+  _TABLEREQUEST._serialized_start=1873
+  _TABLEREQUEST._serialized_end=1949
+  _TABLEROW._serialized_start=1951
+  _TABLEROW._serialized_end=2056
+  _TABLEPAGE._serialized_start=2058
+  _TABLEPAGE._serialized_end=2125
+  _COMPARE._serialized_start=2128
+  _COMPARE._serialized_end=2658
 # @@protoc_insertion_point(module_scope)

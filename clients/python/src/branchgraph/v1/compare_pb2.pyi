@@ -182,12 +182,14 @@ class SnapshotList(_message.Message):
     def __init__(self, snapshots: _Optional[_Iterable[_Union[NamedSnapshot, _Mapping]]] = ...) -> None: ...
 
 class SnapshotsRequest(_message.Message):
-    __slots__ = ["at", "branches"]
+    __slots__ = ["at", "before_loads", "branches"]
     AT_FIELD_NUMBER: _ClassVar[int]
+    BEFORE_LOADS_FIELD_NUMBER: _ClassVar[int]
     BRANCHES_FIELD_NUMBER: _ClassVar[int]
     at: int
+    before_loads: bool
     branches: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, branches: _Optional[_Iterable[str]] = ..., at: _Optional[int] = ...) -> None: ...
+    def __init__(self, branches: _Optional[_Iterable[str]] = ..., at: _Optional[int] = ..., before_loads: bool = ...) -> None: ...
 
 class TablePage(_message.Message):
     __slots__ = ["cursor", "rows"]

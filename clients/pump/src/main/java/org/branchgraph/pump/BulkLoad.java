@@ -23,7 +23,7 @@ import org.branchgraph.api.LoadsGrpc;
  */
 public final class BulkLoad {
   /** For calls that the load's lease makes up for if they fail. */
-  private static final Duration BRIEFLY = Duration.ofSeconds(10);
+  private static final Duration BRIEFLY = Duration.ofSeconds(30);
 
   private final Remote cluster;
   private final Remote impatient;

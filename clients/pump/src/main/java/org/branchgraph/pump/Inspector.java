@@ -57,9 +57,17 @@ public final class Inspector {
     this.workers = workers;
   }
 
-  /** The branches that the names or globs match, at a stamp, or with 0 now. */
+  /**
+   * The branches that the names or globs match, at a stamp, or with 0 now. One that an import is
+   * loading then has the stamp just below the load's.
+   */
   public List<NamedSnapshot> snapshots(List<String> branches, long at) {
-    var request = SnapshotsRequest.newBuilder().addAllBranches(branches).setAt(at).build();
+    var request =
+        SnapshotsRequest.newBuilder()
+            .addAllBranches(branches)
+            .setAt(at)
+            .setBeforeLoads(true)
+            .build();
     return cluster.call(CompareGrpc.getSnapshotsMethod(), request).getSnapshotsList();
   }
 

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -18,10 +19,17 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.api.Chunks;
+import org.branchgraph.api.Entity;
 import org.branchgraph.api.LogRequest;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.BulkLoads;
+import org.branchgraph.pump.BulkLoad;
+import org.branchgraph.pump.LoadSpool;
+import org.branchgraph.pump.Workers;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Imports into an empty branch, beside a twin whose past makes them commit their rows. */
 class ImportByFilesTest extends Imports {
@@ -160,6 +168,74 @@ class ImportByFilesTest extends Imports {
 
     assertThat(last.exitCode()).isNotZero();
     assertThat(last.out() + last.err()).contains("is gone");
+  }
+
+  @Test
+  void importSaysWhichLoadItWaitsFor() {
+    BulkLoads.into(branch, "another").beginAnew("");
+
+    Cli waited =
+        runWith(
+            line -> {
+              if (line.contains("an import is loading '" + branch.name())) {
+                BulkLoads.abandon(branch);
+              }
+            },
+            part("1/1"));
+
+    assertThat(waited.exitCode()).as(waited.err()).isZero();
+    assertThat(branch.digest().entities()).isEqualTo(5);
+  }
+
+  @Test
+  @Timeout(180)
+  void undoneLoadGivesItsContentsSpaceBack() throws InterruptedException {
+    var rows = new LoadSpool(new LoadSpool.InMemory());
+    var random = new Random(1);
+    for (int i = 0; i < 400; i++) {
+      byte[] noise = new byte[8000];
+      random.nextBytes(noise);
+      rows.add(Entity.newBuilder().setId("e" + i).setContent(ByteString.copyFrom(noise)).build());
+    }
+    BulkLoad load = BulkLoads.into(branch, "scans");
+    load.beginAnew("");
+    load.send(rows, Workers.threads(1), _ -> {});
+    assertThat(contentBytes()).isGreaterThan(rows.bytes() / 2);
+
+    load.undo();
+
+    while (contentBytes() > rows.bytes() / 10) {
+      Thread.sleep(100);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void partsThatAreStoppedAbandonedAndResetSucceedOnlyWithAllRows(int seed) {
+    var random = new Random(seed);
+    boolean wasReset = false;
+    Cli last = untilItWaits(partAt(0));
+    for (int turn = 1; last.err().contains("waiting for"); turn++) {
+      assertThat(turn).isLessThan(40);
+      int mishap = turn < 10 ? random.nextInt(8) : -1;
+      if (mishap == 0 || mishap == 1) {
+        BulkLoads.abandon(branch);
+      }
+      if (mishap == 1) {
+        BulkLoads.into(branch, "another").beginAnew("");
+        BulkLoads.abandon(branch);
+      }
+      long entities = branch.digest().entities();
+      assertThat(entities).isIn(1L, 5L);
+      if (entities == 5 && random.nextInt(3) == 0) {
+        branch.reset(branch.forkedAt());
+        wasReset = true;
+      }
+      last = untilItWaits(partAt(turn));
+    }
+
+    assertThat(last.exitCode()).as(last.out()).isEqualTo(wasReset ? 1 : 0);
+    assertThat(branch.digest().links()).isEqualTo(wasReset ? 0 : 2);
   }
 
   private void runUntilOneHasSent() {

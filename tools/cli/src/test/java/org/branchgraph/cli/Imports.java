@@ -1,10 +1,12 @@
 package org.branchgraph.cli;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.client.Isolation.STRONG;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.File;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -104,6 +106,15 @@ abstract class Imports {
   static JsonNode documentOf(Cli command) {
     assertThat(command.exitCode()).as(command.err()).isZero();
     return command.document();
+  }
+
+  /** The size of the node's files of content. */
+  static long contentBytes() {
+    Path folder = cluster.clientConfig().resolveSibling("node-0/data/store");
+    return Stream.of(requireNonNull(folder.toFile().listFiles()))
+        .filter(file -> file.getName().startsWith("content-"))
+        .mapToLong(File::length)
+        .sum();
   }
 
   List<Link> linksFrom(String id) {

@@ -24,6 +24,8 @@
  *
  * <p>Each {@code Sorter} is read in ranges, each on a thread with a planner of its own.
  *
+ * <p>Into an empty branch, both kinds of import send their rows through {@code LoadAttempts}.
+ *
  * <p>An interrupted import is finished by running it again, and memory does not grow with the
  * number of rows.
  *

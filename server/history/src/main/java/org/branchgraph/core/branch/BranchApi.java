@@ -186,7 +186,10 @@ public final class BranchApi {
   }
 
   private static List<Branch> page(CatalogView view, ListBranchesRequest request) {
-    return view.branchesAfter(request.getCursor()).limit(PAGE).toList();
+    return view.branchesAfter(request.getCursor())
+        .filter(branch -> branch.getLoading() || !request.getOnlyLoading())
+        .limit(PAGE)
+        .toList();
   }
 
   private static String cursorAfter(List<Branch> page) {
@@ -235,6 +238,7 @@ public final class BranchApi {
         .setParentId(parent == null ? branch.getParent() : parent.getId())
         .setForkedAt(branch.getForkedAt())
         .setMirror(branch.getMirror())
+        .setLoading(branch.getLoading())
         .setRetentionMillis(Retention.own(view, id) / Stamps.MILLISECOND)
         .setBestNode(nodes.isEmpty() ? "" : nodes.getFirst())
         .addAllPartners(nodes.stream().skip(1).filter(node -> !node.isEmpty()).toList())

@@ -13,6 +13,7 @@ import org.branchgraph.api.DiffPage;
 import org.branchgraph.api.DigestPage;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.HistoryRequest;
+import org.branchgraph.api.NamedSnapshot;
 import org.branchgraph.api.PageRequest;
 import org.branchgraph.api.Range;
 import org.branchgraph.api.Revisions;
@@ -182,14 +183,16 @@ public final class CompareApi {
 
   private SnapshotList snapshots(Caller caller, SnapshotsRequest request, Deadline deadline) {
     List<Branch> branches = snapshots.match(request.getBranchesList(), true, deadline);
-
-    return SnapshotList.newBuilder()
-        .addAllSnapshots(
-            snapshots.withAncestors(
-                request.getAt() == 0
-                    ? snapshots.latest(branches, deadline)
-                    : snapshots.at(branches, request.getAt(), deadline)))
-        .build();
+    List<NamedSnapshot> found =
+        request.getAt() == 0
+            ? snapshots.latest(branches, deadline)
+            : snapshots.at(branches, request.getAt(), deadline);
+    if (request.getAt() == 0
+        && request.getBeforeLoads()
+        && branches.stream().anyMatch(Branch::getLoading)) {
+      found = Snapshots.beforeLoads(catalog.refresh(deadline), found);
+    }
+    return SnapshotList.newBuilder().addAllSnapshots(snapshots.withAncestors(found)).build();
   }
 
   private Revisions history(HistoryRequest request, Deadline deadline) {

@@ -161,6 +161,25 @@ public final class Snapshots {
     return matched;
   }
 
+  /**
+   * Takes the branches that undecided loads hold as they were before, which is as they still are.
+   * The catalog must be newer than the snapshots.
+   */
+  public static List<NamedSnapshot> beforeLoads(CatalogView catalog, List<NamedSnapshot> latest) {
+    List<NamedSnapshot> readable = new ArrayList<>();
+    for (NamedSnapshot each : latest) {
+      NamedSnapshot.Builder named = each.toBuilder();
+      Branch branch = branch(catalog, each.getSnapshot().getBranch());
+      if (branch.getLoading() && branch.getReadableUntil() != 0) {
+        named
+            .getSnapshotBuilder()
+            .setStamp(Math.min(branch.getReadableUntil(), each.getSnapshot().getStamp()));
+      }
+      readable.add(named.build());
+    }
+    return readable;
+  }
+
   /** One stamp for all but mirrors, with every commit acknowledged before the call. */
   public List<NamedSnapshot> latest(List<Branch> branches, Deadline deadline) {
     List<Branch> writable = branches.stream().filter(branch -> !branch.getMirror()).toList();

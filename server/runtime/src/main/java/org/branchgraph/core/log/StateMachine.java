@@ -3,6 +3,7 @@ package org.branchgraph.core.log;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.store.KeyRange;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +29,16 @@ public interface StateMachine {
 
   /**
    * False if the entry rests on data outside the log, which a majority has and this machine lacks.
-   * It then gets no entries until it has the state of another member, or its group is revived.
+   * It then gets no entries until it has {@linkplain #fetchMissing fetched} that data or the state
+   * of another member, or its group is revived.
    */
   default boolean canApply(ByteString entry) {
     return true;
+  }
+
+  /** Ends with whether it now has the data for the entry that it could not apply. */
+  default Promise<Boolean> fetchMissing() {
+    return Promise.of(false);
   }
 
   /** Comes four times a second, unless the group has quiesced. */

@@ -27,6 +27,7 @@ import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Pacer;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.cache.AnswerCache;
 import org.branchgraph.core.shard.cache.RecentPast;
@@ -373,7 +374,7 @@ public final class Replica implements StateMachine {
 
   /** About how much has been removed from the store since {@link #reclaiming}. */
   public long freedBytes() {
-    return state.freedBytes;
+    return state.freed.bytes();
   }
 
   /** The ranges of the stages that have ended since the last call. */
@@ -387,7 +388,7 @@ public final class Replica implements StateMachine {
   }
 
   public void reclaiming() {
-    state.freedBytes = 0;
+    state.freed.reclaiming();
   }
 
   @Override
@@ -420,6 +421,11 @@ public final class Replica implements StateMachine {
   @Override
   public boolean canApply(ByteString entry) {
     return loads.hasRowsFor(entry);
+  }
+
+  @Override
+  public Promise<Boolean> fetchMissing() {
+    return loads.fetchMissing();
   }
 
   @Override

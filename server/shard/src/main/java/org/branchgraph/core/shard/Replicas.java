@@ -7,6 +7,7 @@ import com.google.protobuf.MessageLite;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -22,6 +23,7 @@ import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.cache.RecentPast;
 import org.branchgraph.core.shard.cache.RowCache;
 import org.branchgraph.core.shard.leader.IdChecks;
@@ -66,6 +68,8 @@ public final class Replicas {
   private final NodeLease lease;
   private final Deposits deposits;
   private Consumer<LayerState> loadCheck = _ -> {};
+  private BiFunction<Replica, List<LoadCommand>, Promise<Boolean>> loadRepair =
+      (_, _) -> Promise.of(false);
   private final ClusterVersion spoken;
   private final PrepareRecovery recovery;
   private final IdChecks idChecks;
@@ -124,6 +128,11 @@ public final class Replicas {
   /** It is told again and again of the layers that loads hold on this lane's leaders. */
   public void checkLoadsWith(Consumer<LayerState> check) {
     loadCheck = check;
+  }
+
+  /** It is asked for the rows of a replica that has stopped in front of loads' seals. */
+  public void repairLoadsWith(BiFunction<Replica, List<LoadCommand>, Promise<Boolean>> repair) {
+    loadRepair = repair;
   }
 
   public Deposits deposits() {
@@ -267,6 +276,7 @@ public final class Replicas {
             notices,
             deposits,
             decisions);
+    replica.loads().repairWith(seals -> loadRepair.apply(replica, seals));
     replica.start(
         opener,
         () -> {

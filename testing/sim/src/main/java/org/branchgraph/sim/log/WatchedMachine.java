@@ -5,6 +5,7 @@ import java.util.List;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.StateMachine;
 import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.store.KeyRange;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,11 @@ record WatchedMachine(StateMachine machine, GroupHistory history) implements Sta
   @Override
   public boolean canApply(ByteString entry) {
     return machine.canApply(entry);
+  }
+
+  @Override
+  public Promise<Boolean> fetchMissing() {
+    return machine.fetchMissing();
   }
 
   @Override

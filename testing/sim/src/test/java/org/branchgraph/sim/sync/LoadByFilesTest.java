@@ -501,7 +501,7 @@ class LoadByFilesTest {
     }
   }
 
-  private static void strike(Site site) {
+  static void strike(Site site) {
     World world = site.world;
     ShardStatus shard = shardOfMain(site);
     SimNode node =

@@ -6,11 +6,14 @@ import java.util.concurrent.Callable;
 import org.branchgraph.cli.print.Output;
 import org.branchgraph.client.Database;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
 
 /** A command that works on a running cluster, and succeeds unless it throws. */
 public abstract class ClientCommand implements Callable<Integer> {
   @Mixin public Output output;
   @Mixin private ClientOptions client;
+  @Spec private CommandSpec command;
 
   public abstract void run(Database db) throws IOException;
 
@@ -40,7 +43,8 @@ public abstract class ClientCommand implements Callable<Integer> {
     } catch (Failure e) {
       throw new UsageException(String.valueOf(e.getMessage()));
     }
-    try (Database db = connect(client)) {
+    try (Database db = connect(client);
+        var _ = new LoadNotice(db, command, output)) {
       run(db);
     }
     return exitCode();

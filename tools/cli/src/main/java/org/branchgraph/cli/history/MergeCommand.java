@@ -4,13 +4,16 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.cli.common.ClientOptions;
+import org.branchgraph.cli.common.LoadNotice;
 import org.branchgraph.cli.print.Output;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(name = "merge", description = "Merge a branch's changes into another, in one commit.")
 public final class MergeCommand implements Callable<Integer> {
@@ -42,6 +45,7 @@ public final class MergeCommand implements Callable<Integer> {
   @Mixin private SelectionOptions only;
   @Mixin private ClientOptions client;
   @Mixin private Output output;
+  @Spec private CommandSpec command;
 
   @Override
   public Integer call() throws IOException {
@@ -53,7 +57,8 @@ public final class MergeCommand implements Callable<Integer> {
             .setOnly(only.selection())
             .setFromForkPoint(fromForkPoint)
             .setAllowUnrelated(allowUnrelated);
-    try (Database db = client.connect()) {
+    try (Database db = client.connect();
+        var _ = new LoadNotice(db, command, output)) {
       if (!name.equals(source)) {
         Branch branch = db.branch(name);
         request.setSource(branch.ref() + "@" + branch.stampOf(parts[1]));

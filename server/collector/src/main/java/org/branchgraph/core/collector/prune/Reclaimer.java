@@ -87,7 +87,7 @@ public final class Reclaimer {
   private void noteErasedContent() {
     List<KeyRange> erased =
         replicas.all().stream()
-            .flatMap(replica -> replica.state().takeErasedContent().stream())
+            .flatMap(replica -> replica.state().freed.takeErasedContent().stream())
             .toList();
     if (!erased.isEmpty()
         && lane.offload(() -> store.approximateBytes(ALL_CONTENT)).await() >= FREED_BYTES_MIN) {

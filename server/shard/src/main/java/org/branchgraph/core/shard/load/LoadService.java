@@ -35,8 +35,6 @@ import org.branchgraph.core.shard.ShardLoad.Phase;
 import org.branchgraph.core.shard.leader.ShardLeader;
 import org.branchgraph.core.shard.state.LayerHolds;
 import org.branchgraph.core.shard.state.LoadRuns;
-import org.branchgraph.core.shard.state.MetaKeys;
-import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Store;
 
 /** Serves {@link LoadCalls} on one lane. */
@@ -79,11 +77,18 @@ public final class LoadService {
   }
 
   public void serve() {
+    replicas.repairLoadsWith(
+        (replica, seals) ->
+            lane.spawn(
+                () ->
+                    seals.stream()
+                        .allMatch(seal -> complete(replica, seal.getLayer(), seal.getEpoch()))));
     rpc.serve(LoadCalls.OFFER, (_, offer) -> arrivals.pass(offer.getNode(), () -> fetch(offer)));
     rpc.serve(LoadCalls.STEP, (shard, command) -> step(replicas.get(shard), command));
     rpc.serve(LoadCalls.COMPLETE, (shard, asked) -> complete(caughtUp(shard, asked), asked));
     rpc.serve(LoadCalls.TALLY, (shard, asked) -> tally(caughtUp(shard, asked), asked));
-    rpc.serve(LoadCalls.ROWS, (shard, request) -> rows(replicas.get(shard), request));
+    rpc.serve(
+        LoadCalls.ROWS, (shard, request) -> new RunSource(replicas.get(shard), request).page());
   }
 
   private DepositReceipt fetch(DepositOffer offer) {
@@ -275,13 +280,17 @@ public final class LoadService {
   }
 
   private BoolValue complete(Replica replica, LoadQuestion asked) {
-    var repair = new RunRepair(rpc, replica, deposits, copies, asked.getLayer(), asked.getEpoch());
-    Task task = task("repair", replica, asked.getLayer(), asked.getEpoch());
+    return BoolValue.of(complete(replica, asked.getLayer(), asked.getEpoch()));
+  }
+
+  private boolean complete(Replica replica, int layer, long epoch) {
+    var repair = new RunRepair(rpc, replica, deposits, copies, layer, epoch);
+    Task task = task("repair", replica, layer, epoch);
     // One that was under way may not know of the last runs.
     if (repairs.get(task) instanceof Promise<Boolean> earlier) {
       earlier.settle();
     }
-    return BoolValue.of(once(repairs, task, 0, repair::complete));
+    return once(repairs, task, 0, repair::complete);
   }
 
   private Tally tally(Replica replica, LoadQuestion asked) {
@@ -302,35 +311,6 @@ public final class LoadService {
           replica.requireSameState(restores, shard);
           return tally;
         });
-  }
-
-  private RowsPage rows(Replica replica, RowsRequest request) {
-    int layer = request.getLayer();
-    long stamp = requireOpen(replica, layer, request.getEpoch()).getReadableUntil() + 1;
-    int restores = replica.restores();
-    Shard shard = replica.shard();
-    MetaKeys keys = new MetaKeys(replica.id());
-    LoadScans scans = new LoadScans(replica.store(), stamp);
-    if (!request.getFrom().isEmpty()) {
-      replica.requireHolds(request.getTo() - 1);
-    }
-    Supplier<RowsPage> read =
-        () -> {
-          // The marks first, since each is written after its rows.
-          List<Long> runs =
-              request.getRunsList().stream()
-                  .filter(run -> scans.store().get(Column.META, keys.storedRun(layer, run)) != null)
-                  .toList();
-          RowsPage.Builder page =
-              request.getFrom().isEmpty()
-                  ? RowsPage.newBuilder()
-                  : scans.page(request.getFrom().toByteArray(), request.getTo());
-          return page.addAllRuns(runs).build();
-        };
-    RowsPage page = lane.offload(read).await();
-    replica.requireSameState(restores, shard);
-    requireOpen(replica, layer, request.getEpoch());
-    return page;
   }
 
   private static Task task(String name, Replica replica, int layer, long epoch) {

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
@@ -14,6 +15,7 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.LoadCommand;
 import org.branchgraph.core.shard.LoadRun;
+import org.branchgraph.core.shard.ProgressOrBuilder;
 import org.branchgraph.core.shard.ShardLoad;
 import org.branchgraph.core.shard.ShardLoad.Phase;
 import org.branchgraph.core.store.Batch;
@@ -26,10 +28,12 @@ import org.branchgraph.core.store.Store;
 public final class LoadRuns {
   private final Store store;
   private final MetaKeys keys;
+  private final FreedSpace freed;
   private final ListMultimap<Integer, LoadRun> named = ArrayListMultimap.create();
   private final Set<Long> ids = new HashSet<>();
 
-  LoadRuns(Store store, MetaKeys keys) {
+  LoadRuns(Store store, MetaKeys keys, FreedSpace freed) {
+    this.freed = freed;
     this.store = store;
     this.keys = keys;
   }
@@ -74,7 +78,8 @@ public final class LoadRuns {
   }
 
   /** Returns what the layer's load becomes. */
-  ShardLoad apply(LoadCommand command, LayerState state, Shard shard, Batch batch) {
+  ShardLoad apply(LoadCommand command, LayerState state, ProgressOrBuilder progress, Batch batch) {
+    Shard shard = progress.getShard();
     ShardLoad load = state.getLoad();
     if (state.getLife() == LayerState.Life.DROPPED || command.getEpoch() < load.getEpoch()) {
       return load;
@@ -111,13 +116,16 @@ public final class LoadRuns {
       }
       case SHOW -> {
         if (load.getPhase() == Phase.SEALED) {
+          next.setIntact(progress.getVersion() >= ClusterVersion.SINCE_0_7_0);
           next.setShownEpoch(load.getEpoch()).setShownAt(load.getReadableUntil() + 1);
           next.setPhase(Phase.ENDED).clearReadableUntil();
         }
       }
       case UNDO -> {
         if (load.getPhase() == Phase.OPEN || load.getPhase() == Phase.SEALED) {
-          eraseRows(wholeOf(shard, command.getLayer()), batch);
+          LoadRun whole = wholeOf(shard, command.getLayer());
+          freed.noteErased(whole.getFrom(), whole.getTo());
+          eraseRows(whole, batch);
         }
         erase(state, batch);
         next.setPhase(Phase.ENDED).clearReadableUntil();

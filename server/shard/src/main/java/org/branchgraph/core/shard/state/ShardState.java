@@ -1,9 +1,6 @@
 package org.branchgraph.core.shard.state;
 
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
 import com.google.common.collect.Sets;
-import com.google.common.collect.TreeRangeSet;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.Parser;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -12,7 +9,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -70,11 +66,7 @@ public final class ShardState {
   private final Int2ObjectMap<LayerState> layers = new Int2ObjectOpenHashMap<>();
   private Progress progress = Progress.getDefaultInstance();
 
-  /** These two are this replica's own figures, and no part of what all agree on. */
-  public long freedBytes;
-
-  /** The positions of the layers that were erased since the store last looked for their content. */
-  public final RangeSet<Long> erased = TreeRangeSet.create();
+  public final FreedSpace freed;
 
   public long commitsApplied;
 
@@ -96,7 +88,8 @@ public final class ShardState {
     stages = new Stages(store, keys, prepares);
     activity = new Activity(store, keys);
     shared = new SharedCommits(keys);
-    runs = new LoadRuns(store, keys);
+    freed = new FreedSpace(store);
+    runs = new LoadRuns(store, keys, freed);
   }
 
   public static void found(Batch batch, Progress.Builder start) {
@@ -152,17 +145,6 @@ public final class ShardState {
   /** Nothing more commits up to this stamp, except what is prepared already. */
   public long closed() {
     return Math.max(progress.getClosed(), closedOutsideLog.getAsLong());
-  }
-
-  /** Covers the content of all layers that were erased since the last call. */
-  public Optional<KeyRange> takeErasedContent() {
-    if (erased.isEmpty()) {
-      return Optional.empty();
-    }
-    Range<Long> all = erased.span();
-    erased.clear();
-    return Optional.of(
-        KeyRange.ofPositions(Column.CONTENT, all.lowerEndpoint(), all.upperEndpoint()));
   }
 
   /** The last attempt of the commit that is refused, or 0. */
@@ -470,12 +452,11 @@ public final class ShardState {
     private void advanceLoad(LoadCommand command) {
       int layer = command.getLayer();
       ShardLoad before = layer(layer).getLoad();
-      ShardLoad after = runs.apply(command, layer(layer), next.getShard(), batch);
+      ShardLoad after = runs.apply(command, layer(layer), next, batch);
       if (after.equals(before)) {
         return;
       }
-      layers.put(layer, layer(layer).toBuilder().setLayer(layer).setLoad(after).build());
-      batch.put(Column.META, keys.layer(layer), layer(layer).toByteArray());
+      setLoad(layer, after);
       if (after.getShownEpoch() != before.getShownEpoch()) {
         long stamp = after.getShownAt();
         noteStamp(layer, stamp);
@@ -485,6 +466,11 @@ public final class ShardState {
         Commit.Builder commit = piece(layer, after.getEpoch(), stamp).setStage(after.getEpoch());
         store(commit.setAuthor(command.getAuthor()).setMessage(command.getMessage()).build());
       }
+    }
+
+    private void setLoad(int layer, ShardLoad load) {
+      layers.put(layer, layer(layer).toBuilder().setLayer(layer).setLoad(load).build());
+      batch.put(Column.META, keys.layer(layer), layer(layer).toByteArray());
     }
 
     private void rewrite(Rewrite rewrite) {
@@ -498,7 +484,10 @@ public final class ShardState {
                 .setMessage(rewrite.getMessage());
         commit(Writes.of(rewrite.getPutsList()).addTo(piece).build());
       } else if (admits(rewrite)) {
-        freedBytes += rewrite.getFreedBytes();
+        if (layer(layer).getLoad().getIntact()) {
+          setLoad(layer, layer(layer).getLoad().toBuilder().clearIntact().build());
+        }
+        freed.add(rewrite.getFreedBytes());
         rewrite.getRemovalsList().forEach(gone -> StoredValues.remove(batch, layer, gone));
         rewrite.getPutsList().forEach(put -> StoredValues.put(batch, layer, put, put.getStamp()));
         PackedPuts.store(rewrite, batch);
@@ -531,17 +520,12 @@ public final class ShardState {
       long from = Math.max(next.getShard().getFrom(), Keys.firstPosition(layer));
       long to = Math.min(next.getShard().getTo(), Keys.firstPosition(layer + 1));
       if (state.getLife() == LayerState.Life.DROPPED && from < to) {
-        KeyRange.ofRecords(from, to).forEach(this::erase);
-        erased.add(Range.closedOpen(from, to));
+        freed.noteErased(from, to);
+        KeyRange.ofRecords(from, to).forEach(batch::clear);
         stages.erase(layer, batch);
         runs.erase(state, batch);
         activity.erase(layer, batch);
       }
-    }
-
-    private void erase(KeyRange range) {
-      freedBytes += store.approximateBytes(range);
-      batch.clear(range);
     }
 
     private void raiseHorizon(Horizon horizon) {

@@ -2,7 +2,6 @@ package org.branchgraph.core.sync.load;
 
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.api.LoadRefusal;
 import org.branchgraph.api.LoadState.Phase;
@@ -38,15 +37,12 @@ public final class LoadJobs {
    * need not wait. The catalog must be newer than the snapshots.
    */
   public static List<NamedSnapshot> beforeLoads(CatalogView catalog, List<NamedSnapshot> latest) {
-    List<NamedSnapshot> readable = new ArrayList<>();
-    for (NamedSnapshot each : latest) {
-      NamedSnapshot.Builder goal = each.toBuilder();
-      Branch branch = Snapshots.branch(catalog, each.getSnapshot().getBranch());
-      if (isFilling(catalog, branch) && branch.getReadableUntil() < each.getSnapshot().getStamp()) {
-        requireNoTagAbove(catalog, branch);
-        goal.getSnapshotBuilder().setStamp(branch.getReadableUntil());
+    List<NamedSnapshot> readable = Snapshots.beforeLoads(catalog, latest);
+    for (int i = 0; i < latest.size(); i++) {
+      if (!readable.get(i).equals(latest.get(i))) {
+        requireNoTagAbove(
+            catalog, Snapshots.branch(catalog, latest.get(i).getSnapshot().getBranch()));
       }
-      readable.add(goal.build());
     }
     return readable;
   }

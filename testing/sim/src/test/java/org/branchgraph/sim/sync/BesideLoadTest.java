@@ -2,14 +2,18 @@ package org.branchgraph.sim.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.sync.LoadByFilesTest.begin;
+import static org.branchgraph.sim.sync.LoadByFilesTest.play;
+import static org.branchgraph.sim.sync.LoadByFilesTest.rows;
 import static org.branchgraph.sim.sync.LoadByFilesTest.send;
 import static org.branchgraph.sim.sync.LoadByFilesTest.spool;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.branchgraph.api.DiffPage;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.NamedSnapshot;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.pump.BulkLoad;
@@ -21,7 +25,8 @@ import org.branchgraph.sim.client.Edits;
 import org.branchgraph.sim.client.SimBranch;
 import org.junit.jupiter.api.Test;
 
-class CommitBesideLoadTest {
+/** Other work meets a branch that a load holds. */
+class BesideLoadTest {
   private static final int CREATIONS = 5000;
   private static final int WRITERS = 6;
 
@@ -54,6 +59,26 @@ class CommitBesideLoadTest {
 
           Promise.awaitAll(writers);
           site.assertSound();
+        });
+  }
+
+  @Test
+  void checkDigestAndDiffWorkBesideALoad() {
+    play(
+        1,
+        site -> {
+          String empty = site.digest("main");
+          site.branch("main").fork("wet");
+          site.populate("wet", "dam", 5);
+          send(site, begin(site), spool(rows(site.world), 1).getFirst());
+
+          assertThat(site.inspector.check(List.of("*")).ok()).isTrue();
+          assertThat(site.inspector.digests(List.of("*"), 0).get("main").digest()).isEqualTo(empty);
+          List<NamedSnapshot> both = site.inspector.snapshots(List.of("main", "wet"), 0);
+          List<DiffPage> pages = new ArrayList<>();
+          site.inspector.diff(
+              both.getFirst().getSnapshot(), both.getLast().getSnapshot(), pages::add);
+          assertThat(pages.toString()).contains("dam4").doesNotContain("code");
         });
   }
 
