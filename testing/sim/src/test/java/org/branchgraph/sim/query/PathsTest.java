@@ -298,13 +298,17 @@ class PathsTest {
                   "allShortestPaths((a)-[:to*]-(b))",
                   "ANY SHORTEST (a)-[:to]-+(b)",
                   "SHORTEST 2 (a)-[:to]-+(b)")) {
-            for (String other : List.of("-[:to]->", "-->", "-[:near|to*]->")) {
+            for (String other : List.of("-[:to]->", "-->", "-[:near|to*]->", "-[:!near]->")) {
               assertThatThrownBy(
                       () -> tx.query("MATCH (a:A)%s(b), p = %s RETURN 1".formatted(other, path)))
                   .hasMessageContaining("a MATCH of its own");
             }
             for (String start :
-                List.of("(a:A)-[:to]->(b) MATCH", "(a:A)-[:near]->(b),", "(a:A), (b:B),")) {
+                List.of(
+                    "(a:A)-[:to]->(b) MATCH",
+                    "(a:A)-[:near]->(b),",
+                    "(a:A)-[:!to]->(b),",
+                    "(a:A), (b:B),")) {
               assertThat(tx.query("MATCH %s p = %s RETURN length(p)".formatted(start, path)))
                   .containsExactly(List.of(1L));
             }

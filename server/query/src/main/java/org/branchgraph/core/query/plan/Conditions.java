@@ -3,6 +3,7 @@ package org.branchgraph.core.query.plan;
 import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.core.query.syntax.Expr;
+import org.branchgraph.core.query.syntax.Labels;
 import org.branchgraph.core.query.syntax.PathPattern.Element;
 import org.branchgraph.core.query.syntax.PathPattern.LinkPattern;
 import org.branchgraph.core.query.value.Elements;
@@ -53,7 +54,7 @@ final class Conditions {
     return new Step.Hop(
         link.variable(),
         link.direction(),
-        link.labels() == null ? List.of() : link.labels().alternatives());
+        link.labels() == null ? new Labels.All(List.of()) : link.labels());
   }
 
   /**

@@ -374,7 +374,7 @@ final class MatchPlanner {
             : hop.link();
     pipeline.add(
         new Step.Expand(
-            from, new Step.Hop(link, hop.direction(), hop.types()), to, pipeline.binds(to), taken),
+            from, new Step.Hop(link, hop.direction(), hop.labels()), to, pipeline.binds(to), taken),
         link,
         to);
   }

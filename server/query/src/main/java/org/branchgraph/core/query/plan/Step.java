@@ -2,12 +2,12 @@ package org.branchgraph.core.query.plan;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import java.util.Collections;
 import java.util.List;
 import org.branchgraph.core.query.index.Criterion;
 import org.branchgraph.core.query.syntax.Clause;
 import org.branchgraph.core.query.syntax.Direction;
 import org.branchgraph.core.query.syntax.Expr;
+import org.branchgraph.core.query.syntax.Labels;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,11 +128,18 @@ public sealed interface Step {
   record Delete(List<Expr> targets, boolean detach) implements Step {}
 
   /**
-   * @param types none for all
+   * @param labels all that the pattern asks of the link's type
+   * @param types those to follow; none for all
    */
-  record Hop(String link, Direction direction, List<String> types) {
+  record Hop(String link, Direction direction, Labels labels, List<String> types) {
+    Hop(String link, Direction direction, Labels labels) {
+      this(link, direction, labels, labels.alternatives());
+    }
+
     boolean mayShareLinks(Hop other) {
-      return types.isEmpty() || other.types.isEmpty() || !Collections.disjoint(types, other.types);
+      return types.isEmpty()
+          ? other.types.isEmpty() || other.mayShareLinks(this)
+          : types.stream().anyMatch(other.labels::matches);
     }
   }
 

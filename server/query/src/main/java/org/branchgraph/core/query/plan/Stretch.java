@@ -98,7 +98,7 @@ record Stretch(
     }
     List<Step.Hop> hops =
         segment.hops().reversed().stream()
-            .map(hop -> new Step.Hop(hop.link(), hop.direction().reversed(), hop.types()))
+            .map(hop -> new Step.Hop(hop.link(), hop.direction().reversed(), hop.labels()))
             .toList();
     return new Step.Segment(segment.nodes().reversed(), hops, segment.condition());
   }
