@@ -291,7 +291,7 @@ public final class BranchCommand {
     public void run(Database db) {
       List<Branch> matches = List.of();
       if (labels.isGiven()) {
-        matches = labels.ownMatches(db, List.of(name), false);
+        matches = withoutMain(labels.ownMatches(db, List.of(name), false));
       } else if (WILDCARD.matcher(name).find()) {
         matches = matches(db.branches());
       }
@@ -306,6 +306,13 @@ public final class BranchCommand {
           Map.of("deleted", name, "names", names),
           "Deleted %s. Within retention, `branch undelete` brings a branch back."
               .formatted(names.size() == 1 ? names.getFirst() : names.size() + " branches"));
+    }
+
+    /** If nothing else has the labels, it stays in the list, and its refusal says why. */
+    private static List<Branch> withoutMain(List<Branch> matches) {
+      return matches.size() == 1
+          ? matches
+          : matches.stream().filter(branch -> !branch.name().equals("main")).toList();
     }
 
     /** A branch of exactly that name hides the glob. Only a glob with a slash matches mirrors. */
