@@ -21,6 +21,7 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.ReadableStamps;
+import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.view.Layer;
 
 /** Which stamps pruning has spared, according to one version of the catalog. */
@@ -28,6 +29,7 @@ public final class Retained {
   private final CatalogView catalog;
   private final Supplier<Map<Integer, NavigableSet<Long>>> forkPoints;
   private final Supplier<Map<Integer, NavigableSet<Long>>> forkPointsOfDeleted;
+  private final Supplier<Map<Integer, NavigableSet<Long>>> forkPointsOfReplaced;
   private final Supplier<Set<Pin>> pinsThroughForks;
   private final Supplier<Set<Pin>> forksThroughForks;
   private final Map<Integer, Set<Long>> pins = new HashMap<>();
@@ -41,6 +43,7 @@ public final class Retained {
     forkPointsOfDeleted =
         Suppliers.memoize(
             () -> findForkPoints(all, heir -> heir.getDeletedAt() >= Math.max(1, all.horizon())));
+    forkPointsOfReplaced = Suppliers.memoize(() -> findForkPoints(all, readableReplaced(all)));
     pinsThroughForks =
         Suppliers.memoize(
             () -> findThroughForks(all, all.rows(CatalogTable.PINS, "").values().stream()));
@@ -52,6 +55,7 @@ public final class Retained {
                     all.branches().map(fork -> Pins.of(fork.getParent(), fork.getForkedAt()))));
   }
 
+  /** Whether the snapshot is stored, and will stay so if it is pinned now. */
   public boolean holds(Branch branch, long stamp) {
     Branch owner = branch;
     while (owner.getParent() != 0 && stamp <= owner.getForkedAt()) {
@@ -74,27 +78,18 @@ public final class Retained {
         .contains(stamp);
   }
 
-  /** A branch that a rebase has replaced stays stored for its tags, with all that it inherits. */
-  public boolean holdsForEarlierTags(Branch branch, long stamp) {
-    Set<Integer> holders =
-        catalog
-            .branches()
-            .filter(heir -> BranchStatus.of(heir).isLive())
-            .flatMap(heir -> heir.getTagHoldersList().stream())
-            .collect(Collectors.toSet());
-    return findForkPoints(catalog, each -> holders.contains(each.getId()))
-        .getOrDefault(branch.getId(), Collections.emptyNavigableSet())
-        .contains(stamp);
-  }
-
   private boolean holdsOwn(Branch branch, long stamp) {
     return ReadableStamps.needsNoPin(catalog, branch, stamp) || isPinned(branch, stamp);
   }
 
-  /** By a pin or by a fork. */
+  /** By a pin, or by a fork that can be read. */
   public boolean isPinned(Branch branch, long stamp) {
     return pinsOf(branch).contains(stamp)
         || forkPoints(branch).contains(stamp)
+        || forkPointsOfReplaced
+            .get()
+            .getOrDefault(branch.getId(), Collections.emptyNavigableSet())
+            .contains(stamp)
         || pinsThroughForks.get().contains(Pins.of(branch.getId(), stamp));
   }
 
@@ -118,6 +113,20 @@ public final class Retained {
         branch.getId(),
         id ->
             Pins.on(catalog, id).values().stream().map(Pin::getStamp).collect(Collectors.toSet()));
+  }
+
+  /** A branch that a rebase has replaced is read at its tags, and within retention. */
+  private static Predicate<Branch> readableReplaced(CatalogView catalog) {
+    Set<Integer> ids = new HashSet<>();
+    for (Branch heir : catalog.branches().filter(each -> BranchStatus.of(each).isLive()).toList()) {
+      ids.addAll(heir.getTagHoldersList());
+      for (Branch old = Rebases.replacedIfKept(catalog, heir);
+          old != null;
+          old = Rebases.replacedIfKept(catalog, old)) {
+        ids.add(old.getId());
+      }
+    }
+    return branch -> ids.contains(branch.getId());
   }
 
   /** Without the layers that the holds name themselves. */

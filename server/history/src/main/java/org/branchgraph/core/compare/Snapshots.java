@@ -290,9 +290,7 @@ public final class Snapshots {
       Branch branch = catalog.branch(snapshot.getBranch());
       long stamp = snapshot.getStamp();
       if (branch == null
-          || !(retained.holds(branch, stamp)
-              || retained.holdsForDeletedFork(branch, stamp)
-              || retained.holdsForEarlierTags(branch, stamp))) {
+          || !(retained.holds(branch, stamp) || retained.holdsForDeletedFork(branch, stamp))) {
         return snapshot;
       }
     }

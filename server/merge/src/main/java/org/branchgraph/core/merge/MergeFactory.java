@@ -100,14 +100,10 @@ public final class MergeFactory {
             ? Snapshots.view(catalog.view(), before)
             : views.latest(target, deadline);
     View offered = Snapshots.view(catalog.view(), source);
-    MergeNote.Builder note =
-        MergeNote.newBuilder()
-            .setSource(ancestry.descents().name(offered.top().id(), offered.stamp()))
-            .setPartial(request.hasPick() || !Selector.takesAll(request.getOnly()))
-            .setCommit(
-                new BroughtAuthors(ancestry, deadline)
-                    .of(offered, other)
-                    .setMergedFrom(name + "@" + source.getStamp()));
+    MergeNote.Builder note = new BroughtAuthors(ancestry, deadline).of(offered, other);
+    note.setPartial(request.hasPick() || !Selector.takesAll(request.getOnly()))
+        .getCommitBuilder()
+        .setMergedFrom(name + "@" + source.getStamp());
     return MergeNotes.marked(request.getMessage(), note.build());
   }
 

@@ -93,6 +93,34 @@ class MergeAfterRevivalTest {
         });
   }
 
+  @Test
+  void norIsOneThatBothSidesHadMergedFromAThirdBranch() {
+    Seeds.run(
+        2,
+        world -> {
+          Site site = new Site(world, SimSpec.of(3).withShards(4, 1).withRetention(90_000));
+          Merges merges = new Merges(site);
+          setLevel(site, "main", 1);
+          loseAPartOf(
+              site,
+              () -> {
+                site.branch("main").forkMany(List.of("fix", "east", "west"), 0);
+                setLevel(site, "fix", 2);
+                merges.merge("fix", "east");
+                merges.merge("fix", "west");
+              });
+          assertThat(List.of(level(site, "east"), level(site, "west"))).containsOnly(2L);
+          setLevel(site, "east", 1);
+
+          assertThat(ClientError.codeOf(() -> merges.merge("east", "west")))
+              .isEqualTo(ErrorCode.EXPIRED);
+          var wayOut = merges.request("east", "west").setFromForkPoint(true).setPrefer(Side.SOURCE);
+          assertThat(merges.run(wayOut).getConflictsList())
+              .extracting(MergeConflict::getId)
+              .containsExactly("root");
+        });
+  }
+
   private static void setLevel(Site site, String branch, long level) {
     site.branch(branch).write(tx -> tx.set("root", Map.of("level", level)));
   }

@@ -198,12 +198,25 @@ class MergeHistoryTest {
           send(site, request("a", "main"));
           world.sleep(700_000);
           long between = site.populate("main", "own", 1);
+          Set<String> firstBase =
+              Set.copyOf(
+                  site.cluster
+                      .node(0)
+                      .gateway()
+                      .catalog()
+                      .view()
+                      .rows(CatalogTable.PINS, "")
+                      .keySet());
           site.populate("a", "second", 1);
           send(site, request("a", "main"));
           world.sleep(200_000);
           site.client.collect(false);
           site.branch("main").forkMany(List.of("late"), between);
+          assertThat(send(site, request("a", "late").setDryRun(true)).getEntities()).isOne();
 
+          // As an earlier release would have let it go by now.
+          site.changeCatalog(
+              update -> firstBase.forEach(it -> update.remove(CatalogTable.PINS, it)));
           assertThatThrownBy(() -> send(site, request("a", "late")))
               .hasMessageContainingAll("'a' at stamp", "no longer stored");
           send(site, request("a", "late").setFromForkPoint(true));

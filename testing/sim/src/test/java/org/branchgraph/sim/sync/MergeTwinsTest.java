@@ -67,9 +67,6 @@ class MergeTwinsTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "the base is no longer kept",
-      failsWith = "this element did not:\\s+kind: .entity.\\sid: .e9.[^,]*deleted or collected")
   void rebaseAfterARestoreDoubtsNoDeletion() {
     historiesThatOnceDiffered(2227, true);
   }

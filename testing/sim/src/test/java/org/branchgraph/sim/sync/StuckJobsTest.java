@@ -309,8 +309,8 @@ class StuckJobsTest {
   /** Gives the branch a shard of its own, and returns that. */
   private static int isolate(Site site, String branch) {
     int id = site.branch(branch).id();
-    // In this order its shard has no child, whose log would begin in its journal.
-    for (long position : List.of(Keys.firstPosition(id + 1), Keys.firstPosition(id))) {
+    // In this order its shard has a child, whose log begins in its journal.
+    for (long position : List.of(Keys.firstPosition(id), Keys.firstPosition(id + 1))) {
       if (site.cluster.shardAt(position).getFrom() != position) {
         site.cluster.splitAt(position);
       }

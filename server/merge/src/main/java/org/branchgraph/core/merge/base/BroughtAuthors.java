@@ -1,13 +1,20 @@
 package org.branchgraph.core.merge.base;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.branchgraph.api.CommitInfo;
+import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.access.Tokens;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
@@ -44,8 +51,8 @@ public final class BroughtAuthors {
   private final Set<Integer> authors = new TreeSet<>(List.of(0));
   private final List<MergeNote> notes = new ArrayList<>();
 
-  /** The branches whose logs may lack some of the commits. */
-  private final Set<GlobalBranch> gaps = new HashSet<>();
+  /** By branch, the stamps for which its log may lack commits. */
+  private final Map<GlobalBranch, Range<Long>> gaps = new HashMap<>();
 
   public BroughtAuthors(Ancestry ancestry, Deadline deadline) {
     this.ancestry = ancestry;
@@ -53,8 +60,8 @@ public final class BroughtAuthors {
     patience = deadline.halfWithin(PATIENCE_MILLIS);
   }
 
-  /** Has the two fields of the authors filled in. */
-  public CommitInfo.Builder of(View source, View other) {
+  /** Has the source, its authors, and the stamp that they begin at filled in. */
+  public MergeNote.Builder of(View source, View other) {
     MergeBase search = MergeBase.between(ancestry, source, other, deadline);
     Map<GlobalBranch, Long> held = search.held();
     Parallel.forEach(
@@ -66,7 +73,8 @@ public final class BroughtAuthors {
     Set<String> names = new TreeSet<>();
     authors.forEach(author -> names.add(users.getOrDefault(author, "")));
     names.remove("");
-    Set<GlobalBranch> open = new HashSet<>(gaps);
+    Map<GlobalBranch, RangeSet<Long>> covered =
+        Maps.toMap(gaps.keySet(), _ -> TreeRangeSet.create());
     boolean partial = false;
     // A pick leaves no marker, so the search has not asked about its source.
     List<GlobalBranch> sources =
@@ -75,17 +83,27 @@ public final class BroughtAuthors {
     for (MergeNote note : notes) {
       GlobalBranch from = GlobalBranch.of(note.getSource());
       if (note.getSource().getStamp() > ofSources.getOrDefault(from, 0L)
-          && (note.getPartial() || gaps.contains(from))) {
+          && (note.getPartial() || gaps.containsKey(from))) {
         names.addAll(note.getCommit().getMergedAuthorsList());
         partial |= note.getCommit().getMergedAuthorsPartial();
-        if (!note.getPartial()) {
-          open.remove(from);
+        long until = note.getSource().getStamp();
+        if (!note.getPartial()
+            && note.hasSince()
+            && note.getSince() < until
+            && covered.get(from) instanceof RangeSet<Long> stamps) {
+          stamps.add(Range.openClosed(note.getSince(), until));
         }
       }
     }
-    return CommitInfo.newBuilder()
-        .addAllMergedAuthors(names)
-        .setMergedAuthorsPartial(partial || !open.isEmpty());
+    partial |=
+        covered.entrySet().stream()
+            .anyMatch(each -> !each.getValue().encloses(requireNonNull(gaps.get(each.getKey()))));
+    GlobalSnapshot name = ancestry.descents().name(source.top().id(), source.stamp());
+    return MergeNote.newBuilder()
+        .setSource(name)
+        .setSince(held.getOrDefault(GlobalBranch.of(name), 0L))
+        .setCommit(
+            CommitInfo.newBuilder().addAllMergedAuthors(names).setMergedAuthorsPartial(partial));
   }
 
   private void read(GlobalBranch global, long held, long until) {
@@ -96,7 +114,7 @@ public final class BroughtAuthors {
     } else if (branch == null
         || Rebases.mayBeErased(branch, catalog)
         || ancestry.isOfEarlierBranch(global.at(until))) {
-      gaps.add(global);
+      gaps.put(global, Range.openClosed(held, until));
       return;
     }
     // A rebase's own commits only repeat those of the branch that it replaced.
@@ -121,8 +139,9 @@ public final class BroughtAuthors {
       forgotten = Math.max(forgotten, page.getForgottenUntil());
       reached = page.getReached();
     }
-    if (since < Math.min(until, Math.max(reached, forgotten))) {
-      gaps.add(global);
+    long unread = Math.min(until, Math.max(reached, forgotten));
+    if (since < unread) {
+      gaps.put(global, Range.openClosed(since, unread));
     }
   }
 

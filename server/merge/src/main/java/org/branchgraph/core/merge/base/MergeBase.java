@@ -81,7 +81,9 @@ public final class MergeBase {
       Supplier<CatalogView> freshCatalog) {
     Map<GlobalBranch, Long> offered =
         ancestry.beyond(source, ancestry.held(target, ofTarget, ancestry.descent(source).keySet()));
-    Map<GlobalBranch, Long> held = ancestry.held(target, ofTarget, offered.keySet());
+    Set<GlobalBranch> asked = new LinkedHashSet<>(offered.keySet());
+    ancestry.damaged().setAside().forEach(marker -> asked.add(GlobalBranch.of(marker.merged())));
+    Map<GlobalBranch, Long> held = ancestry.held(target, ofTarget, asked);
     return new MergeBase(ancestry, freshCatalog.get(), source, offered, target, held);
   }
 
@@ -197,11 +199,31 @@ public final class MergeBase {
   }
 
   private boolean couldBeBase(GlobalSnapshot merged) {
-    return isAboveCommon(merged) && (isOfAnAncestor(merged) || isHeldByASide(merged));
+    return isAboveCommon(merged)
+        && (isOfAnAncestor(merged)
+            || isHeldByASide(merged)
+            || mayBothHoldMore(GlobalBranch.of(merged)));
   }
 
-  private static boolean includes(View base, DamagedMarkers.SetAside marker) {
-    return ViewDiff.layerOf(base, marker.layer()) instanceof Layer layer
+  /** Whether both sides hold more of the branch than their bases, if doubtful merges were whole. */
+  private boolean mayBothHoldMore(GlobalBranch branch) {
+    long ours = offered.getOrDefault(branch, 0L);
+    long theirs = held.getOrDefault(branch, 0L);
+    return Math.min(
+            Math.max(ours, lastDoubtful(source, branch)),
+            Math.max(theirs, lastDoubtful(target, branch)))
+        > Math.min(ours, theirs);
+  }
+
+  private long lastDoubtful(View side, GlobalBranch branch) {
+    return ancestry.damaged().setAside().stream()
+        .filter(marker -> includes(side, marker) && GlobalBranch.of(marker.merged()).equals(branch))
+        .mapToLong(marker -> marker.merged().getStamp())
+        .reduce(0, Math::max);
+  }
+
+  private static boolean includes(View view, DamagedMarkers.SetAside marker) {
+    return ViewDiff.layerOf(view, marker.layer()) instanceof Layer layer
         && layer.stamp() >= marker.stamp();
   }
 

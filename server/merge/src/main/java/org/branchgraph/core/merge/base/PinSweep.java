@@ -1,13 +1,16 @@
 package org.branchgraph.core.merge.base;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.collect.TreeMultimap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -15,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.branchgraph.api.Descent;
@@ -26,6 +30,7 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Purges;
 import org.branchgraph.core.catalog.Rebases;
+import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.compare.BasePin;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.sync.lineage.Descents;
@@ -33,8 +38,9 @@ import org.branchgraph.core.sync.lineage.GlobalBranch;
 
 /**
  * Works out which merged snapshots can still become a base, from one version of the catalog. A pin
- * serves its target until a later merge replaces it, and also whatever was forked, tagged or merged
- * from the target in that time. A pin released too early costs a refusal, never a wrong merge.
+ * serves the target's stamps until a later merge replaces it: those that retention keeps, and those
+ * that were forked, tagged or merged. A pin released too early costs a refusal, never a wrong
+ * merge.
  */
 public final class PinSweep {
   /** Without a limit, two branches that take turns would keep all their merges. */
@@ -43,7 +49,11 @@ public final class PinSweep {
   /** A fork or a merge chooses its stamp some time before the catalog shows it. */
   private static final long GRACE = 120 * Stamps.SECOND;
 
+  /** Of two branches, how many bases that only retention asks for the catalog has room for. */
+  private static final int PAST_BASES_MAX = 32;
+
   private final CatalogView catalog;
+  private final Ages ages;
   private final long recent;
   private final Set<BasePin> found = new LinkedHashSet<>();
   private final List<Pin> otherPins = new ArrayList<>();
@@ -61,7 +71,8 @@ public final class PinSweep {
   public PinSweep(CatalogView catalog, long now) {
     this.catalog = catalog;
     findSuccessors();
-    recent = Math.max(catalog.horizon(), Ages.at(catalog, now).ago(GRACE));
+    ages = Ages.at(catalog, now);
+    recent = Math.max(catalog.horizon(), ages.ago(GRACE));
     catalog
         .rows(CatalogTable.PINS, "")
         .forEach(
@@ -172,7 +183,7 @@ public final class PinSweep {
 
     Map<BasePin, Long> until = new HashMap<>();
     kept.forEach(pin -> until.put(pin, servesUntil(pin, takers.get(pin.source()))));
-    Set<BasePin> needed = new HashSet<>();
+    Set<BasePin> needed = basesOfThePast(until);
     for (int hops = 0; hops <= HOPS_MAX; hops++) {
       until.forEach(
           (pin, end) -> {
@@ -184,6 +195,32 @@ public final class PinSweep {
       needed.forEach(pin -> held.put(pin.source(), pin.stamp()));
     }
     kept.retainAll(needed);
+  }
+
+  /**
+   * The replaced pins that serve a stamp within retention. Where the source's retention is as long,
+   * a pin matters only from when that lets go of the base until its last stamp expires too. Those
+   * go that matter for a moment, and if there are too many, those that matter least long.
+   */
+  private Set<BasePin> basesOfThePast(Map<BasePin, Long> until) {
+    Set<BasePin> needed = new HashSet<>();
+    Multiset<String> counts = HashMultiset.create();
+    ToLongFunction<BasePin> end = pin -> until.getOrDefault(pin, 0L);
+    kept.stream()
+        .filter(pin -> end.applyAsLong(pin) <= recent)
+        .filter(pin -> !isGone(pin.source()) && !isGone(pin.target()))
+        .filter(pin -> end.applyAsLong(pin) > Retention.keptSince(catalog, pin.target(), ages))
+        .sorted(Comparator.comparingLong(pin -> pin.stamp() - end.applyAsLong(pin)))
+        .forEach(
+            pin -> {
+              String pair = BasePin.pair(pin.source(), pin.target());
+              if (Retention.of(catalog, pin.target()) > Retention.of(catalog, pin.source())
+                  || (end.applyAsLong(pin) - pin.stamp() > GRACE
+                      && counts.add(pair, 1) < PAST_BASES_MAX)) {
+                needed.add(pin);
+              }
+            });
+    return needed;
   }
 
   /** Those of the branches that stay stored. */

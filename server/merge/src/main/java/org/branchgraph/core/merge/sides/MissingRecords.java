@@ -170,7 +170,6 @@ public final class MissingRecords {
       return makers
           .filter(own -> !own.getMirror() && !own.getKeepsRemains())
           .filter(own -> !retained.holds(own, layer.stamp()))
-          .filter(own -> !retained.holdsForEarlierTags(own, layer.stamp()))
           .toList();
     }
   }
