@@ -18,7 +18,7 @@ The query engine treats an overlay as it does a transaction's edits. So indexes 
 ## Two merges at once
 
 Freezing the target would stop its writers, and checking the rules' reads would starve merges. Instead each merge under rules writes one record, which every other reads. A small merge then conflicts and runs again, and a large one finds that it was overtaken.
-Plain commits do not touch that record. One that lands between the check and the commit can complete a violation, as it could a moment later.
+Plain commits do not touch that record. At first one that landed between the check and the commit could complete a violation, which was [mended later](../bugs/merge/rules-judge-an-earlier-outcome.md).
 
 A small merge reads the record even without rules, or one that began before a rule was made could land unchecked beside one that was checked. A large merge commits in the catalog, and there requires that the rules are still the same.
 A strong snapshot may trail on shards that it has not read, so the rules run at a new stamp of all shards.

@@ -85,11 +85,17 @@ class Cluster:
     def ask(self, *command: str) -> Any:
         return self._command(*command, "--config", str(self.config))
 
+    def show(self, *command: str) -> str:
+        """What the command prints for people."""
+        return self._output(*command, "--config", str(self.config))
+
     def _command(self, *arguments: str) -> Any:
+        return json.loads(self._output(*arguments, "--json"))
+
+    def _output(self, *arguments: str) -> str:
         # `up` notes the last cluster there, which is no business of a test's.
         environment = {**os.environ, "XDG_STATE_HOME": str(self.folder.parent)}
-        command = [str(LAUNCHER), *arguments, "--json"]
-        return json.loads(subprocess.check_output(command, env=environment))
+        return subprocess.check_output([str(LAUNCHER), *arguments], env=environment, text=True)
 
 
 @contextmanager

@@ -154,6 +154,20 @@ def test_a_weak_writer_replaces_chunks_but_never_under_other_metadata(fork: Bran
         misfit.commit()
 
 
+def test_a_review_from_two_bases_counts_only_new_chunks(branch: Branch, fork: Branch) -> None:
+    patch(fork, range(2), 0.5)
+    reviewed = fork.tag("reviewed")
+    patch(branch, range(2, 4), 0.25)
+    branch.merge_into(fork)
+    fork.merge_into(branch, at=reviewed)
+    assert list(branch.diff(fork, from_base=True)) == []
+
+    patch(fork, range(2), 0.75)
+    [change] = branch.diff(fork, from_base=True)
+    assert isinstance(change, EntityChange)
+    assert change.arrays == (ArrayChange("q", 2, 0),)
+
+
 def test_edits_of_different_chunks_and_new_arrays_merge(branch: Branch, fork: Branch) -> None:
     patch(fork, range(2), 0.5)
     patch(branch, range(2, 4), 0.25)

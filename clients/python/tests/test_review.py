@@ -1,6 +1,7 @@
 """Review and rules, through the Python client and the command line."""
 
 import json
+import shlex
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -76,6 +77,28 @@ def test_review_on_the_command_line(cluster: Cluster, db: Database, branch: Bran
     for name in (branch.name, f"lab/{branch.name}"):
         commit = cluster.ask("log", "--branch", name)["commits"][0]
         assert (commit["merged_from"], commit["merged_authors"]) == (reviewed, ["admin"])
+
+
+def test_the_advice_of_a_limited_diff_merges_just_that(cluster: Cluster, branch: Branch) -> None:
+    wet = branch.fork(f"{branch.name}-wet")
+    wet.query("CREATE (:`Olga's dam` {`~id`: 'dam'})")
+    edit(wet, "a", flow=1)
+    before = branch.tag("before")
+    shown = cluster.show("diff", f"{branch.name}...{wet.name}", "--type", "Olga's dam")
+    cluster.ask(*shlex.split(shown.split("To merge just this:")[1]))
+    assert [
+        each.id for each in branch.diff(branch, at=before) if isinstance(each, EntityChange)
+    ] == ["dam"]
+
+
+def test_a_delete_by_label_passes_over_main(cluster: Cluster, db: Database, branch: Branch) -> None:
+    doomed = branch.fork(f"{branch.name}-doomed")
+    for each in (doomed, db.branch("main")):
+        each.set_labels(doomed="yes")
+    try:
+        assert cluster.ask("branch", "delete", "*", "-l", "doomed=yes")["names"] == [doomed.name]
+    finally:
+        db.branch("main").set_labels(doomed=None)
 
 
 def test_rules_refuse_what_adds_a_violation(branch: Branch, pete: Database) -> None:

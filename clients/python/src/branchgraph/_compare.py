@@ -21,6 +21,8 @@ _SIDES = {
     "target": merge_pb2.MergeRequest.TARGET,
 }
 
+_RETURNING_MAX = 1000
+
 
 @dataclass(frozen=True)
 class Digest:
@@ -163,11 +165,21 @@ def diff(
     request = compare_pb2.PageRequest(to=after, only=only)
     if from_base:
         sides = merge_pb2.FindBasesRequest(source=after, target=before)
+        request.into.CopyFrom(before)
         before, *others = nodes.call("Merges/FindBases", sides, merge_pb2.MergeBases).bases
         request.also_from.extend(others)
     getattr(request, "from").CopyFrom(before)
-    for page in pages(nodes, "Compare/Diff", request, compare_pb2.DiffPage):
-        yield from changes_in(page)
+    named: set[str] = set()
+    returning: list[str] = []
+    while True:
+        for page in pages(nodes, "Compare/Diff", request, compare_pb2.DiffPage):
+            returning.extend(set(page.returning) - named)
+            named.update(page.returning)
+            yield from changes_in(page)
+        if not returning:
+            return
+        request.returning[:] = returning[-_RETURNING_MAX:]
+        del returning[-_RETURNING_MAX:]
 
 
 def changes_in(page: compare_pb2.DiffPage) -> Iterator[EntityChange | LinkChange]:

@@ -22,16 +22,18 @@ class CheckPage(_message.Message):
     def __init__(self, problems: _Optional[_Iterable[str]] = ..., unreachable: _Optional[_Iterable[str]] = ..., records: _Optional[int] = ..., rest: _Optional[_Union[Range, _Mapping]] = ..., damaged_files: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class DiffPage(_message.Message):
-    __slots__ = ["entities", "hides_chunks", "links", "rest"]
+    __slots__ = ["entities", "hides_chunks", "links", "rest", "returning"]
     ENTITIES_FIELD_NUMBER: _ClassVar[int]
     HIDES_CHUNKS_FIELD_NUMBER: _ClassVar[int]
     LINKS_FIELD_NUMBER: _ClassVar[int]
     REST_FIELD_NUMBER: _ClassVar[int]
+    RETURNING_FIELD_NUMBER: _ClassVar[int]
     entities: _containers.RepeatedCompositeFieldContainer[EntityChange]
     hides_chunks: bool
     links: _containers.RepeatedCompositeFieldContainer[LinkChange]
     rest: Range
-    def __init__(self, entities: _Optional[_Iterable[_Union[EntityChange, _Mapping]]] = ..., links: _Optional[_Iterable[_Union[LinkChange, _Mapping]]] = ..., rest: _Optional[_Union[Range, _Mapping]] = ..., hides_chunks: bool = ...) -> None: ...
+    returning: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, entities: _Optional[_Iterable[_Union[EntityChange, _Mapping]]] = ..., links: _Optional[_Iterable[_Union[LinkChange, _Mapping]]] = ..., rest: _Optional[_Union[Range, _Mapping]] = ..., hides_chunks: bool = ..., returning: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class DigestPage(_message.Message):
     __slots__ = ["entities", "high", "links", "low", "rest"]
@@ -106,23 +108,27 @@ class NamedSnapshot(_message.Message):
     def __init__(self, name: _Optional[str] = ..., snapshot: _Optional[_Union[Snapshot, _Mapping]] = ..., ancestors: _Optional[_Iterable[_Union[Snapshot, _Mapping]]] = ...) -> None: ...
 
 class PageRequest(_message.Message):
-    __slots__ = ["also_from", "files", "keep", "limit", "only", "range", "to"]
+    __slots__ = ["also_from", "files", "into", "keep", "limit", "only", "range", "returning", "to"]
     ALSO_FROM_FIELD_NUMBER: _ClassVar[int]
     FILES_FIELD_NUMBER: _ClassVar[int]
     FROM_FIELD_NUMBER: _ClassVar[int]
+    INTO_FIELD_NUMBER: _ClassVar[int]
     KEEP_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     ONLY_FIELD_NUMBER: _ClassVar[int]
     RANGE_FIELD_NUMBER: _ClassVar[int]
+    RETURNING_FIELD_NUMBER: _ClassVar[int]
     TO_FIELD_NUMBER: _ClassVar[int]
     also_from: _containers.RepeatedCompositeFieldContainer[Snapshot]
     files: _containers.RepeatedScalarFieldContainer[str]
+    into: Snapshot
     keep: int
     limit: int
     only: Selection
     range: Range
+    returning: _containers.RepeatedScalarFieldContainer[str]
     to: Snapshot
-    def __init__(self, to: _Optional[_Union[Snapshot, _Mapping]] = ..., range: _Optional[_Union[Range, _Mapping]] = ..., limit: _Optional[int] = ..., keep: _Optional[int] = ..., only: _Optional[_Union[Selection, _Mapping]] = ..., also_from: _Optional[_Iterable[_Union[Snapshot, _Mapping]]] = ..., files: _Optional[_Iterable[str]] = ..., **kwargs) -> None: ...
+    def __init__(self, to: _Optional[_Union[Snapshot, _Mapping]] = ..., range: _Optional[_Union[Range, _Mapping]] = ..., limit: _Optional[int] = ..., keep: _Optional[int] = ..., only: _Optional[_Union[Selection, _Mapping]] = ..., also_from: _Optional[_Iterable[_Union[Snapshot, _Mapping]]] = ..., into: _Optional[_Union[Snapshot, _Mapping]] = ..., returning: _Optional[_Iterable[str]] = ..., files: _Optional[_Iterable[str]] = ..., **kwargs) -> None: ...
 
 class Range(_message.Message):
     __slots__ = ["carry", "to"]

@@ -397,8 +397,7 @@ public final class Branch {
   public long diffFromBase(Branch other, Selection only, Consumer<DiffPage> pages) {
     database.requireSameCluster(other.database);
     Snapshot source = other.latest();
-    Inspector inspector = database.inspector();
-    inspector.diff(inspector.bases(source, latest()), source, only, pages);
+    database.inspector().review(source, latest(), only, pages);
     return source.getStamp();
   }
 

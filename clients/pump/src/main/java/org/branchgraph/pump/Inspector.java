@@ -3,13 +3,17 @@ package org.branchgraph.pump;
 import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -37,6 +41,7 @@ import org.branchgraph.api.StatusQuery;
 public final class Inspector {
   private static final int FILES_PER_LOOK = 20;
   private static final int PROBLEMS_MAX = 1000;
+  private static final int RETURNING_MAX = 1000;
 
   /** A hash of a branch's visible state, and its size. */
   public record Digest(String digest, long entities, long links, long stamp) {}
@@ -133,23 +138,48 @@ public final class Inspector {
 
   /** As the other, for some types or props. */
   public void diff(Snapshot from, Snapshot to, Selection only, Consumer<DiffPage> pages) {
-    diff(List.of(from), to, only, pages);
+    readDiff(PageRequest.newBuilder().setFrom(from).setTo(to).setOnly(only).build(), pages);
   }
 
-  /** From the first snapshot, without what any of the others has already. */
-  public void diff(List<Snapshot> from, Snapshot to, Selection only, Consumer<DiffPage> pages) {
-    var request = PageRequest.newBuilder().setFrom(from.get(0)).setTo(to).setOnly(only);
+  /**
+   * Hands over what a merge of the source into the target would be asked to bring. Returns the
+   * bases, of which mostly there is one.
+   */
+  public List<Snapshot> review(
+      Snapshot source, Snapshot target, Selection only, Consumer<DiffPage> pages) {
+    var sides = FindBasesRequest.newBuilder().setSource(source).setTarget(target);
+    List<Snapshot> bases =
+        cluster.call(MergesGrpc.getFindBasesMethod(), sides.build()).getBasesList();
+    var request =
+        PageRequest.newBuilder()
+            .setFrom(bases.get(0))
+            .addAllAlsoFrom(bases.subList(1, bases.size()))
+            .setTo(source)
+            .setInto(target)
+            .setOnly(only);
+    Set<String> named = new HashSet<>();
+    Queue<String> returning = new ArrayDeque<>();
+    do {
+      readDiff(
+          request.build(),
+          page -> {
+            page.getReturningList().stream().filter(named::add).forEach(returning::add);
+            pages.accept(page.toBuilder().clearReturning().build());
+          });
+      request.clearReturning();
+      while (!returning.isEmpty() && request.getReturningCount() < RETURNING_MAX) {
+        request.addReturning(returning.remove());
+      }
+    } while (request.getReturningCount() > 0);
+    return bases;
+  }
+
+  private void readDiff(PageRequest request, Consumer<DiffPage> pages) {
     readAll(
         pagesOf(CompareGrpc.getDiffMethod()),
-        List.of(request.addAllAlsoFrom(from.subList(1, from.size())).build()),
+        List.of(request),
         DiffPage::getRest,
         (step, page) -> pages.accept(page));
-  }
-
-  /** What a merge of the source into the target would start from. Mostly that is one snapshot. */
-  public List<Snapshot> bases(Snapshot source, Snapshot target) {
-    var request = FindBasesRequest.newBuilder().setSource(source).setTarget(target);
-    return cluster.call(MergesGrpc.getFindBasesMethod(), request.build()).getBasesList();
   }
 
   /** Verifies the branches, and all that they inherit. */

@@ -23,6 +23,7 @@ import org.branchgraph.core.image.Preparation;
 import org.branchgraph.core.merge.MergeApi;
 import org.branchgraph.core.merge.MergeFactory;
 import org.branchgraph.core.merge.MergeJanitor;
+import org.branchgraph.core.merge.decide.Reviews;
 import org.branchgraph.core.merge.rules.RuleApi;
 import org.branchgraph.core.merge.rules.RuleChecker;
 import org.branchgraph.core.net.Rpc;
@@ -94,7 +95,16 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
     new CommitsApi(views, logs).register(api);
     JobGate longJobs = new JobGate(gateway.lane(), heap, LONG_JOBS_AT_ONCE, LONG_JOBS_WAITING);
     CompareApi.register(
-        api, rpc, catalog, router, views, reader, heap, gateway.transactions(), longJobs);
+        api,
+        rpc,
+        catalog,
+        router,
+        views,
+        reader,
+        heap,
+        gateway.transactions(),
+        longJobs,
+        new Reviews(catalog, clock, router, views, reader, heap));
     SyncApi.register(
         api,
         rpc,
@@ -145,6 +155,7 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
   }
 
   private RuleChecker rules() {
-    return new RuleChecker(gateway.transactions(), gateway.queries(), gateway.heap());
+    return new RuleChecker(
+        gateway.transactions(), gateway.queries(), gateway.heap(), StoredQueries::unorderedColumns);
   }
 }

@@ -120,7 +120,9 @@ public final class Transaction extends Bag.Member {
   }
 
   private Snapshot openSnapshot(Branch branch) {
-    if (SnapshotFactory.isFixed(branch, begin)) {
+    if (kind == Kind.SYSTEM && readsThePast()) {
+      return snapshots.leased(layers, begin.getAt());
+    } else if (SnapshotFactory.isFixed(branch, begin)) {
       return snapshots.fixed(layers, begin, deadline());
     }
     if (!begin.getStrong()) {

@@ -255,6 +255,11 @@ public final class Views {
     return View.of(catalog.view(), mirror, mirror.getPublishedList().getLast().getStamp());
   }
 
+  /** Shards refuse this view once they have pruned past its stamp. */
+  public View leased(Branch branch, long stamp) {
+    return View.of(catalog.view(), branch, stamp);
+  }
+
   /** The branch at a stamp that a user gave. */
   public View at(Branch branch, long stamp, Deadline deadline) {
     requireWhole(branch, stamp, deadline);

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.branchgraph.api.ArrayChange;
 import org.branchgraph.api.Chunks;
 import org.branchgraph.api.EntityChange;
@@ -32,20 +33,57 @@ import org.jspecify.annotations.Nullable;
  * change of their owner. That comes once: on the page of its body, or else of its first such link.
  */
 public final class ChunkSummaries {
-  private final ViewReader reader;
-  private final Lookups lookups;
-  private final ViewDiff links;
-  private final View from;
-  private final View to;
-  private final Deadline deadline;
+  /** Reads more of the difference that the pages come from. */
+  public interface Source {
+    /** The first page of the changed outgoing links in the span. */
+    ChangePage links(Span span, int limit);
+
+    /** Null if the entity is missing, or its body has changed. */
+    @Nullable EntityState unchanged(String id);
+
+    /** That of the side on which the entity has this state. */
+    ByteString content(String id, EntityState state);
+  }
+
+  private record TwoViews(ViewReader reader, ViewDiff delta, View from, View to, Deadline deadline)
+      implements Source {
+    @Override
+    public ChangePage links(Span span, int limit) {
+      return delta.page(span, limit, deadline);
+    }
+
+    @Override
+    public @Nullable EntityState unchanged(String id) {
+      EntityState state = state(to, id);
+      return state != null && state.equals(state(from, id)) ? state : null;
+    }
+
+    @Override
+    public ByteString content(String id, EntityState state) {
+      View view = state.equals(state(to, id)) ? to : from;
+      return Pages.versions(
+              reader.read(view, List.of(Spans.of(Keys.content(id))), 0, true, deadline).getFirst())
+          .getFirst()
+          .getContent();
+    }
+
+    private @Nullable EntityState state(View view, String id) {
+      return Entities.state(new Lookups(reader).reader(view, List.of(Entities.body(id)), deadline));
+    }
+  }
+
+  private static final int LINKS_PER_READ = 2500;
+
+  private final Source source;
 
   public ChunkSummaries(Router router, ViewReader reader, View from, View to, Deadline deadline) {
-    this.reader = reader;
-    this.from = from;
-    this.to = to;
-    this.deadline = deadline;
-    lookups = new Lookups(reader);
-    links = new ViewDiff(router, reader, from, to, Part.OUT::equals);
+    this(
+        new TwoViews(
+            reader, new ViewDiff(router, reader, from, to, Part.OUT::equals), from, to, deadline));
+  }
+
+  public ChunkSummaries(Source source) {
+    this.source = source;
   }
 
   public Difference.Slice of(Difference.Slice page) {
@@ -74,8 +112,8 @@ public final class ChunkSummaries {
     }
     firstLinks.forEach(
         (id, link) -> {
-          EntityState state = link.equals(firstChangedLink(id)) ? state(to, id) : null;
-          if (state != null && Objects.equals(state, state(from, id))) {
+          EntityState state = link.equals(firstChangedLink(id)) ? source.unchanged(id) : null;
+          if (state != null) {
             entities.add(
                 summed(EntityChange.newBuilder().setId(id).setBefore(state).setAfter(state)));
           }
@@ -84,27 +122,31 @@ public final class ChunkSummaries {
   }
 
   private @Nullable ByteString firstChangedLink(String id) {
-    for (Span rest = Slots.all(id); rest != null; ) {
-      ChangePage page = links.page(rest, 1, deadline);
-      for (RecordChange link : page.list()) {
-        if (Slots.isLink(link.key()) && link.differs()) {
-          return link.key();
-        }
-      }
-      rest = page.resume().isEmpty() ? null : Spans.between(page.resume(), rest.getTo());
-    }
-    return null;
+    return links(id, 1)
+        .filter(link -> Slots.isLink(link.key()) && link.differs())
+        .map(RecordChange::key)
+        .findFirst()
+        .orElse(null);
   }
 
-  private @Nullable EntityState state(View view, String id) {
-    return Entities.state(lookups.reader(view, List.of(Entities.body(id)), deadline));
+  /** Each page is read when it is wanted. */
+  private Stream<RecordChange> links(String id, int limit) {
+    Span all = Slots.all(id);
+    return Stream.iterate(
+            source.links(all, limit),
+            Objects::nonNull,
+            page ->
+                page.resume().isEmpty()
+                    ? null
+                    : source.links(Spans.between(page.resume(), all.getTo()), limit))
+        .flatMap(page -> page.list().stream());
   }
 
   private EntityChange summed(EntityChange.Builder change) {
     Set<String> arrays = new HashSet<>(Slots.arrays(change.getBefore().getPropsList()));
     arrays.addAll(Slots.arrays(change.getAfter().getPropsList()));
     Tally tally = new Tally(arrays);
-    links.forEach(Slots.all(change.getId()), deadline, tally::add);
+    links(change.getId(), LINKS_PER_READ).forEach(tally::add);
     tally.counts.values().forEach(change::addArrays);
     return Slots.withRealContent(change.build());
   }
@@ -114,8 +156,8 @@ public final class ChunkSummaries {
     EntityState before = change.getBefore();
     EntityState after = change.getAfter();
     boolean areEqual =
-        Slots.isFileOf(before, after, () -> content(to, change.getId()))
-            || Slots.isFileOf(after, before, () -> content(from, change.getId()));
+        Slots.isFileOf(before, after, () -> source.content(change.getId(), after))
+            || Slots.isFileOf(after, before, () -> source.content(change.getId(), before));
     if (!areEqual) {
       return change.toBuilder();
     }
@@ -133,13 +175,6 @@ public final class ChunkSummaries {
 
   private static boolean describesFile(Prop prop) {
     return Chunks.FILE_SLOT.equals(Slots.describedBy(prop.getName()));
-  }
-
-  private ByteString content(View view, String id) {
-    return Pages.versions(
-            reader.read(view, List.of(Spans.of(Keys.content(id))), 0, true, deadline).getFirst())
-        .getFirst()
-        .getContent();
   }
 
   private static void addUnlessEqual(EntityChange change, List<EntityChange> changes) {

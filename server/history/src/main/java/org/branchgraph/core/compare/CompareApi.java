@@ -6,12 +6,10 @@ import io.grpc.MethodDescriptor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import org.branchgraph.api.CompareGrpc;
 import org.branchgraph.api.DiffPage;
 import org.branchgraph.api.DigestPage;
-import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.HistoryRequest;
 import org.branchgraph.api.NamedSnapshot;
 import org.branchgraph.api.PageRequest;
@@ -24,6 +22,8 @@ import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.ClusterVersion;
+import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Account;
@@ -41,6 +41,7 @@ public final class CompareApi {
 
   private static final int LIMIT_DEFAULT = 10_000;
   private static final int LIMIT_MAX = 50_000;
+  private static final int RETURNING_MAX = 1000;
 
   /** Answers one page, given the two views and the branch of the second. */
   @FunctionalInterface
@@ -58,6 +59,7 @@ public final class CompareApi {
   private final Transactions transactions;
   private final Snapshots snapshots;
   private final JobGate gate;
+  private final Reviewer reviewer;
 
   private CompareApi(
       Api api,
@@ -68,7 +70,9 @@ public final class CompareApi {
       ViewReader reader,
       HeapBudget heap,
       Transactions transactions,
-      JobGate gate) {
+      JobGate gate,
+      Reviewer reviewer) {
+    this.reviewer = reviewer;
     this.api = api;
     this.rpc = rpc;
     this.catalog = catalog;
@@ -91,8 +95,10 @@ public final class CompareApi {
       ViewReader reader,
       HeapBudget heap,
       Transactions transactions,
-      JobGate gate) {
-    new CompareApi(api, rpc, catalog, router, views, reader, heap, transactions, gate).register();
+      JobGate gate,
+      Reviewer reviewer) {
+    new CompareApi(api, rpc, catalog, router, views, reader, heap, transactions, gate, reviewer)
+        .register();
   }
 
   private void register() {
@@ -154,6 +160,9 @@ public final class CompareApi {
         new ArrayList<>(request.hasFrom() ? List.of(request.getFrom()) : List.of());
     read.add(request.getTo());
     read.addAll(request.getAlsoFromList());
+    if (request.hasInto()) {
+      read.add(request.getInto());
+    }
     // A mirror's stamps are another cluster's, and are kept as long as they are published.
     read.stream().filter(snapshot -> !isOfMirror(snapshot)).forEach(each -> lease(each.getStamp()));
     lease(request.getKeep());
@@ -211,11 +220,37 @@ public final class CompareApi {
   }
 
   private DiffPage diff(View from, View to, PageRequest request, Deadline deadline) {
+    // A node of an earlier release would answer a request for returning entities with all changes.
+    boolean hasTarget =
+        request.hasInto() && ClusterVersion.isInForce(ClusterVersion.SINCE_0_7_0, catalog.view());
+    if (hasTarget || request.getAlsoFromCount() > 0) {
+      return review(from, to, hasTarget, request, deadline);
+    }
     Difference.Slice stored = slice(from, to, request, deadline);
     Difference.Slice summed = new ChunkSummaries(router, reader, from, to, deadline).of(stored);
     Difference.Slice selected = selected(summed, from, to, request, deadline);
     DiffPage.Builder page = selected.toPage().setHidesChunks(!summed.equals(stored));
     rest(selected, request).ifPresent(page::setRest);
+    return page.build();
+  }
+
+  private DiffPage review(
+      View from, View to, boolean hasTarget, PageRequest request, Deadline deadline) {
+    if (!request.hasFrom()) {
+      throw INVALID_ARGUMENT.because("give the first base as the start of the difference");
+    } else if (request.getReturningCount() > RETURNING_MAX) {
+      throw INVALID_ARGUMENT.because("ask for at most 1,000 returning entities at once");
+    }
+    request.getReturningList().forEach(Limits::checkId);
+    List<View> bases = new ArrayList<>(List.of(from));
+    request.getAlsoFromList().forEach(base -> bases.add(Snapshots.view(catalog.view(), base)));
+    View target = hasTarget ? Snapshots.view(catalog.view(), request.getInto()) : null;
+    Span span = ApiRanges.span(request.getRange());
+    DiffPage.Builder page =
+        reviewer.page(bases, to, target, request, span, limit(request), deadline);
+    if (page.hasRest()) {
+      page.setRest(request.getRange().toBuilder().setFrom(page.getRest().getFrom()));
+    }
     return page.build();
   }
 
@@ -225,28 +260,7 @@ public final class CompareApi {
     return new Selector(
             request.getOnly(),
             List.of(lookups.source(from, deadline), lookups.source(to, deadline)))
-        .pick(newToAll(slice, to, request, deadline));
-  }
-
-  /** Leaves out what one of the request's further starting points has already. */
-  private Difference.Slice newToAll(
-      Difference.Slice slice, View to, PageRequest request, Deadline deadline) {
-    if (request.getAlsoFromCount() == 0) {
-      return slice;
-    }
-    Difference.Slice left = slice;
-    for (Snapshot other : request.getAlsoFromList()) {
-      left =
-          new Difference(router, reader, Snapshots.view(catalog.view(), other), to)
-              .alsoIn(left, ApiRanges.span(request.getRange()), deadline);
-    }
-    // Stores stay, since that comparison does not see their chunks.
-    Set<EntityChange> kept = Set.copyOf(left.entities());
-    List<EntityChange> entities =
-        slice.entities().stream()
-            .filter(it -> it.getArraysCount() > 0 || kept.contains(it))
-            .toList();
-    return new Difference.Slice(entities, left.links(), left.resume());
+        .pick(slice);
   }
 
   private static DigestPage digest(Difference.Slice slice, PageRequest request) {

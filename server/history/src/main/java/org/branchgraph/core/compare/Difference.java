@@ -4,12 +4,10 @@ import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.branchgraph.api.DiffPage;
@@ -56,7 +54,6 @@ public final class Difference {
   }
 
   private static final int SLICE_BYTES = 8 << 20;
-  private static final int PAGE_MIN = 1000;
 
   private final ViewReader reader;
   private final View from;
@@ -83,26 +80,6 @@ public final class Difference {
     this.uncollected = uncollected;
     ViewDiff live = new ViewDiff(router, reader, from, to, Part::isOwned);
     delta = uncollected == null ? live : live.withRemains();
-  }
-
-  /** Those changes of another difference's page of the span whose subjects differ here too. */
-  Slice alsoIn(Slice other, Span span, Deadline deadline) {
-    Set<String> ids = new HashSet<>(Lists.transform(other.entities(), EntityChange::getId));
-    Set<ByteString> keys = new HashSet<>(Lists.transform(other.links(), RecordChange::key));
-    ByteString end = other.resume().isEmpty() ? span.getTo() : other.resume();
-    for (ByteString start = span.getFrom(); !ids.isEmpty() || !keys.isEmpty(); ) {
-      Slice here = page(Spans.between(start, end), ids.size() + keys.size() + PAGE_MIN, deadline);
-      here.entities().forEach(change -> ids.remove(change.getId()));
-      here.links().forEach(change -> keys.remove(change.key()));
-      if (here.resume().isEmpty()) {
-        break;
-      }
-      start = here.resume();
-    }
-    return new Slice(
-        other.entities().stream().filter(change -> !ids.contains(change.getId())).toList(),
-        other.links().stream().filter(change -> !keys.contains(change.key())).toList(),
-        other.resume());
   }
 
   /** Names who is told of each former link that only the second view has, maybe more than once. */

@@ -84,6 +84,7 @@ final class Campaign {
   private final List<Long> bootMillis = new ArrayList<>();
   private int scenarios;
   private boolean divides;
+  private boolean hasRules;
   private boolean over;
 
   Campaign(World world, SimSpec spec) {
@@ -109,10 +110,17 @@ final class Campaign {
     return this;
   }
 
+  /** Adds users who label forks, and merge them into a branch that has a rule. */
+  Campaign withRules() {
+    hasRules = true;
+    return this;
+  }
+
   void play(Set<Fault> faults, long meanGapMillis) {
     Graph first = main.read(Query::readThoroughly);
     setUp();
     Rights rights = new Rights(cluster);
+    List<Canals> canals = hasRules ? List.of(new Canals(cluster)) : List.of();
     List<Nemesis> nemeses = new ArrayList<>();
     if (world.chance(0.3)) {
       nemeses.add(startMirroring(Sets.intersection(faults, OF_THE_PARTNER), meanGapMillis));
@@ -124,6 +132,10 @@ final class Campaign {
     LateCopies lateCopies = new LateCopies(world, cluster.client(), main, !collects());
     keepChanging(lateCopies::step);
     keepChanging(rights::step);
+    for (Canals each : canals) {
+      keepChanging(each::propose);
+      keepChanging(each::propose);
+    }
     Nemesis nemesis = Nemesis.start(cluster, faults, meanGapMillis);
     nemeses.addFirst(nemesis);
     if (divides) {
@@ -141,6 +153,7 @@ final class Campaign {
     studies.judge();
     lateCopies.finish();
     rights.finish();
+    canals.forEach(Canals::finish);
     history.resolve(unused -> world.chance(0.05));
     readEveryBranch();
     if (collects()) {

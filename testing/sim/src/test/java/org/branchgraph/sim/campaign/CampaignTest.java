@@ -24,6 +24,12 @@ class CampaignTest {
   }
 
   @Test
+  void rulesAndLabelsHoldUnderFaults() {
+    Set<Fault> faults = Set.of(Fault.CRASH, Fault.PARTITION, Fault.SPLIT, Fault.MOVE);
+    Seeds.run(6, world -> new Campaign(world, Shapes.any(world)).withRules().play(faults, 2000));
+  }
+
+  @Test
   void promisesHoldOnTheRealStore() {
     Seeds.run(
         12,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.sync.Colleagues.ADMIN;
 
 import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.branchgraph.api.BranchesGrpc;
@@ -25,6 +27,8 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.world.World;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Differences from the base, merges of earlier snapshots, and the authors of merges. In the model a
@@ -158,9 +162,9 @@ class ReviewTest {
       Snapshot from = site.inspector.snapshots(List.of(source), stamp).getFirst().getSnapshot();
       Snapshot into = site.inspector.snapshots(List.of(target), 0).getFirst().getSnapshot();
       Set<String> ids = new HashSet<>();
-      site.inspector.diff(
-          site.inspector.bases(from, into),
+      site.inspector.review(
           from,
+          into,
           Selection.getDefaultInstance(),
           page -> page.getEntitiesList().forEach(change -> ids.add(change.getId())));
       return ids;
@@ -274,6 +278,164 @@ class ReviewTest {
           assertThat(merge.getMergedAuthorsList()).containsExactly("ruth");
           assertThat(merge.getMergedAuthorsPartial()).isFalse();
           assertThat(merge.getMessage()).isEqualTo("Merge wet");
+        });
+  }
+
+  @Test
+  void aNoteDoesNotStandInForCommitsFromBeforeItsBase() {
+    Seeds.run(
+        1,
+        world -> {
+          Site site = new Site(world, SimSpec.of(1).withRetention(20_000));
+          Colleagues team = new Colleagues(site);
+          site.branch("main").fork("study");
+          set(team, "ruth", "study", "area", 1);
+          site.age();
+          site.branch("study").fork("variant");
+          set(team, "pete", "study", "depth", 2);
+          team.merge("pete", team.request("study", "variant"));
+          long stamp = team.merge("olga", team.request("variant", "main")).getStamp();
+          CommitInfo merge = new Commits(site).get("main", stamp);
+          assertThat(merge.getMergedAuthorsList()).containsExactly("pete");
+          assertThat(merge.getMergedAuthorsPartial()).isTrue();
+        });
+  }
+
+  @Test
+  void aTagFromBeforeARebaseIsMergedPastRetention() {
+    Seeds.run(
+        2,
+        world -> {
+          Site site = new Site(world, SimSpec.of(1).withRetention(20_000));
+          Colleagues team = new Colleagues(site);
+          set(team, "pete", "main", "depth", 1);
+          site.branch("main").fork("wet");
+          long reviewed = set(team, "ruth", "wet", "area", 1);
+          site.tag("wet", "reviewed", reviewed);
+          set(team, "pete", "main", "depth", 2);
+          team.merge(ADMIN, team.request("wet", "wet").setRebaseAt(0));
+          site.age();
+          site.age();
+          assertThat(team.merge("olga", team.request("wet@" + reviewed, "main")).getEntities())
+              .isOne();
+          assertThat(site.graph("main")).isEqualTo(site.graph("wet"));
+        });
+  }
+
+  @Test
+  void aReadableStampKeepsItsBaseWhenTheForkIsUpdatedAgain() {
+    Seeds.run(
+        1,
+        world -> {
+          Site site = new Site(world, SimSpec.of(1).withRetention(600_000));
+          Colleagues team = new Colleagues(site);
+          site.branch("main").fork("wet");
+          set(team, "pete", "main", "depth", 1);
+          team.merge("olga", team.request("main", "wet"));
+          set(team, "pete", "main", "depth", 2);
+          site.age();
+          long reviewed = set(team, "ruth", "wet", "area", 1);
+          team.merge("olga", team.request("main", "wet"));
+          world.sleep(300_000);
+          site.client.collect(false);
+          assertThat(team.merge("olga", team.request("wet@" + reviewed, "main")).getEntities())
+              .isOne();
+          assertThat(site.graph("main")).isEqualTo(site.graph("wet"));
+        });
+  }
+
+  private static Reviewed mergeAsReviewed(Site site, String source, String target) {
+    Reviewed review = Reviewed.of(site, source, target);
+    review.assertIsWhatWasMerged(
+        new Merges(site).merge(source, target, MergeRequest.Side.SOURCE).getStamp());
+    return review;
+  }
+
+  /** Either side may collect these, since neither inherits them. */
+  private static void shareFromAFork(Merges merges, String... paths) {
+    merges.site().branch("main").fork("wet");
+    merges.draw("wet", paths);
+    merges.merge("wet", "main");
+  }
+
+  private static void playCollecting(Consumer<Site> script) {
+    Seeds.run(2, world -> script.accept(new Site(world, SimSpec.of(1).withRetention(3000))));
+  }
+
+  @Test
+  void theReviewShowsAnEditToWhatTheSourceHasCollected() {
+    playCollecting(
+        site -> {
+          Merges merges = new Merges(site);
+          shareFromAFork(merges, "root>town", "root>dam");
+          site.branch("wet").write(tx -> tx.set("dam", Map.of("height", 9999)));
+          merges.cut("wet", "root", "dam");
+          site.branch("main").write(tx -> tx.link("town", "owns", "dam"));
+          site.age();
+          assertThat(site.graph("wet").entities()).doesNotContainKey("dam");
+          assertThat(mergeAsReviewed(site, "wet", "main").ids()).containsExactly("dam");
+        });
+  }
+
+  @Test
+  void theReviewShowsWhatANewLinkBringsBack() {
+    playCollecting(
+        site -> {
+          Merges merges = new Merges(site);
+          shareFromAFork(merges, "root>town", "root>dam>weir", "root>lock");
+          site.branch("wet").write(tx -> tx.link("town", "owns", "dam"));
+          merges.cut("main", "root", "dam");
+          merges.cut("main", "root", "lock");
+          site.age();
+          assertThat(mergeAsReviewed(site, "wet", "main").ids()).containsExactly("dam", "weir");
+        });
+  }
+
+  @Test
+  void theReviewKeepsWhatAPutUnderACollectedIdKeeps() {
+    playCollecting(
+        site -> {
+          Merges merges = new Merges(site);
+          shareFromAFork(merges, "root>dam");
+          site.branch("wet").write(tx -> tx.set("dam", Map.of("height", 1, "width", 2)));
+          merges.merge("wet", "main");
+          merges.cut("wet", "root", "dam");
+          site.age();
+          assertThat(site.graph("wet").entities()).doesNotContainKey("dam");
+          site.branch("wet")
+              .write(
+                  tx -> {
+                    tx.put("dam", "", Map.of("height", 3), ByteString.EMPTY);
+                    tx.link("root", "to", "dam");
+                  });
+          assertThat(mergeAsReviewed(site, "wet", "main").ids()).containsExactly("dam");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void withTwoBasesTheReviewShowsWhatDiffersFromTheTarget(boolean undoes) {
+    playCollecting(
+        site -> {
+          Merges merges = new Merges(site);
+          merges.draw("main", "root>a");
+          site.branch("main").fork("wet").write(tx -> tx.set("a", Map.of("km", 1)));
+          merges.draw("wet", "root>dam");
+          long reviewed = site.branch("wet").latestStamp();
+          site.branch("main").write(tx -> tx.set("a", Map.of("depth", 7)));
+          merges.merge("main", "wet");
+          merges.merge("wet@" + reviewed, "main");
+          if (undoes) {
+            merges.cut("wet", "root", "dam");
+            site.branch("wet")
+                .write(
+                    tx -> {
+                      tx.set("a", Map.of("km", 0));
+                      tx.delete("dam");
+                    });
+          }
+          assertThat(mergeAsReviewed(site, "wet", "main").ids())
+              .isEqualTo(undoes ? List.of("a", "dam") : List.of());
         });
   }
 }

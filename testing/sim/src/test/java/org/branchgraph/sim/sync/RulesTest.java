@@ -24,6 +24,8 @@ import org.branchgraph.api.Rule;
 import org.branchgraph.api.Violation;
 import org.branchgraph.api.Violations;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.Edits;
 import org.branchgraph.sim.client.SimTransaction;
@@ -91,7 +93,7 @@ class RulesTest {
     for (Graph.Arc link : graph.links().keySet()) {
       if (link.source().equals(link.target())
           || graph.reach(link.target(), false, "to", IDS.size()).contains(link.source())) {
-        found.put("loops", List.of(link.source(), link.target()));
+        found.put("loops", link);
       }
       if (gauges.containsKey(link.source()) && gauges.containsKey(link.target())) {
         found.put("sinks", link);
@@ -104,10 +106,7 @@ class RulesTest {
   private static Set<String> newlyBroken(Graph before, Graph after) {
     SetMultimap<String, Object> added = violations(after);
     violations(before).forEach(added::remove);
-    before
-        .links()
-        .keySet()
-        .forEach(old -> added.remove("loops", List.of(old.source(), old.target())));
+    before.links().keySet().forEach(old -> added.remove("loops", old));
     return added.keySet();
   }
 
@@ -295,6 +294,187 @@ class RulesTest {
           var drop = ChangeRuleRequest.newBuilder().setBranch("main").setDrop("slopes").build();
           team.call(ADMIN, BranchRulesGrpc.getChangeRuleMethod(), drop);
           assertThat(team.merge("olga", team.request("wet", "main")).getEntities()).isEqualTo(2);
+        });
+  }
+
+  /** The rules that refuse a fork's second query, on a target that has run the first. */
+  private static List<String> refusing(Site site, Rule rule, String before, String change) {
+    Colleagues team = new Colleagues(site);
+    String trunk = "trunk" + Long.toUnsignedString(team.newId());
+    site.branch("main").fork(trunk).write(tx -> tx.query(before));
+    create(team, ADMIN, trunk, rule);
+    site.branch(trunk).fork(trunk + "-work").write(tx -> tx.query(change));
+    MergeResult result = team.merge("olga", team.request(trunk + "-work", trunk));
+    return result.getConflictsList().stream().map(MergeConflict::getName).distinct().toList();
+  }
+
+  @Test
+  void rowsAreComparedAsCypherComparesThem() {
+    Site.play(
+        1,
+        site -> {
+          assertThat(
+                  refusing(
+                      site,
+                      query("rising", "MATCH (g:Gauge) WHERE g.at[0] > g.at[1] RETURN g.at"),
+                      "CREATE (:Gauge {at: [3, 1, 2]})",
+                      "MATCH (g:Gauge) SET g.at = [1, 2, 3] CREATE (:Gauge {at: [2, 1, 3]})"))
+              .containsExactly("rising");
+          String twins = "CREATE (:Gauge {code: 1, n: 1}), (:Gauge {code: 1, n: 2})";
+          String asDouble = "MATCH (g:Gauge {n: 1}) SET g.code = 1.0";
+          assertThat(refusing(site, RULES.getFirst(), twins, asDouble)).isEmpty();
+          for (String collected : List.of("g", "g.n")) {
+            for (int edited : List.of(1, 2)) {
+              String text = "MATCH (g:Gauge) RETURN g.code, collect(%s)".formatted(collected);
+              String edit = "MATCH (g:Gauge {n: %s}) SET g.code = 1.0".formatted(edited);
+              assertThat(refusing(site, query("groups", text), twins, edit)).isEmpty();
+            }
+          }
+        });
+  }
+
+  @Test
+  void aNewLinkBesideOneOnACycleIsRefused() {
+    Site.play(
+        1,
+        site ->
+            assertThat(
+                    refusing(
+                        site,
+                        RULES.get(2),
+                        "CREATE (a:Reach {n: 1})-[:to]->(:Reach)-[:to]->(a)",
+                        "MATCH (a:Reach {n: 1})-[:to]->(b) CREATE (a)-[:to]->(b)"))
+                .containsExactly("loops"));
+  }
+
+  /** Runs a large merge of {@code work}, and meanwhile the other work after so long. */
+  private static MergeResult mergeBeside(Site site, long millis, Runnable other) {
+    Merges merges = new Merges(site);
+    var request =
+        merges.request("work", "main").setPieceRecords(2).setPrefer(MergeRequest.Side.SOURCE);
+    site.world.network().setDelay(1, 5);
+    Promise<MergeResult> merge = site.world.lane().spawn(() -> merges.run(request));
+    site.world.sleep(millis);
+    other.run();
+    return merge.await();
+  }
+
+  /** Successive seeds meet the merge at later and later steps. */
+  private static long midway(Site site) {
+    return 100 + 250 * (site.world.seed() % 6);
+  }
+
+  private static void assertAddsNoViolation(Site site, MergeResult merge) {
+    if (merge.getStamp() != 0) {
+      Graph before = Site.graph(site.branch("main").at(merge.getStamp() - 1));
+      Graph after = Site.graph(site.branch("main").at(merge.getStamp()));
+      assertThat(newlyBroken(before, after)).isEmpty();
+    }
+  }
+
+  private static void forkWithBulk(Site site) {
+    for (String id : IDS.subList(0, 4)) {
+      site.branch("main")
+          .write(
+              tx -> {
+                tx.create(id, "Reach", Map.of("km", 1));
+                tx.keep(id);
+              });
+    }
+    // Both ends of the link that closes the ring lie apart from all that the merge touches.
+    site.branch("main").write(tx -> tx.link("e1", "to", "e2"));
+    site.branch("main").write(tx -> tx.link("e3", "to", "e0"));
+    site.branch("main").fork("work");
+    site.populate("work", "r", 100);
+  }
+
+  @Test
+  void aSmallMergeIsJudgedWithTheCommitsThatOvertakeIt() {
+    Site.play(
+        1,
+        site -> {
+          withRules(site, "main");
+          forkWithBulk(site);
+          Merges merges = new Merges(site);
+          site.world.network().setDelay(1, 5);
+          for (int millis = 0; millis < 400; millis += 20) {
+            site.branch("main").fork("try" + millis).write(tx -> tx.link("e0", "to", "e1"));
+            var request = merges.request("try" + millis, "main").setPieceRecords(0);
+            Promise<MergeResult> merge = site.world.lane().spawn(() -> merges.run(request));
+            site.world.sleep(millis);
+            site.branch("main").write(tx -> tx.link("e2", "to", "e3"));
+            assertAddsNoViolation(site, merge.await());
+            site.branch("main").write(tx -> tx.unlink("e2", "to", "e3"));
+            if (merge.await().getStamp() != 0) {
+              site.branch("main").write(tx -> tx.unlink("e0", "to", "e1"));
+            }
+          }
+        });
+  }
+
+  @Test
+  void aLargeMergeIsJudgedWithTheCommitsThatOvertakeIt() {
+    Site.play(
+        6,
+        site -> {
+          withRules(site, "main");
+          forkWithBulk(site);
+          site.branch("work").write(tx -> tx.link("e0", "to", "e1"));
+          Runnable back = () -> site.branch("main").write(tx -> tx.link("e2", "to", "e3"));
+          assertAddsNoViolation(site, mergeBeside(site, midway(site), back));
+        });
+  }
+
+  @Test
+  void aLargeMergeDoesNotUndoARepair() {
+    Site.play(
+        6,
+        site -> {
+          withRules(site, "main");
+          forkWithBulk(site);
+          List.of("main", "work")
+              .forEach(name -> site.branch(name).write(tx -> tx.set("e2", Map.of("km", -1))));
+          Runnable repair = () -> site.branch("main").write(tx -> tx.set("e2", Map.of("km", 7)));
+          assertAddsNoViolation(site, mergeBeside(site, midway(site), repair));
+        });
+  }
+
+  @Test
+  void aRuleThatIsMadeDuringALargeMergeSeesTheMergesBeforeIt() {
+    Site.play(
+        3,
+        site -> {
+          Colleagues team = new Colleagues(site);
+          forkWithBulk(site);
+          site.branch("work").write(tx -> tx.link("e0", "to", "e1"));
+          site.branch("main").fork("other").write(tx -> tx.link("e2", "to", "e3"));
+          Runnable overtake =
+              () -> {
+                Merges merges = new Merges(site);
+                merges.run(merges.request("other", "main").setPieceRecords(0));
+                create(team, ADMIN, "main", RULES.get(2));
+              };
+          assertThat(rulesIn(mergeBeside(site, 500, overtake))).containsExactly("loops");
+        });
+  }
+
+  @Test
+  void aMergeThatOutlastsRetentionIsJudgedAllTheSame() {
+    Seeds.run(
+        1,
+        world -> {
+          Site site = new Site(world, SimSpec.of(3).withRetention(2000));
+          withRules(site, "main");
+          site.branch("main").fork("work");
+          site.populate("work", "r", 100);
+          world.network().setDelay(1, 100);
+          Merges merges = new Merges(site);
+          for (boolean dry : List.of(true, false)) {
+            var request = merges.request("work", "main").setPieceRecords(2).setDryRun(dry);
+            MergeResult result = merges.run(request);
+            assertThat(result.getConflictsList()).isEmpty();
+            assertThat(result.getEntities()).isEqualTo(100);
+          }
         });
   }
 }

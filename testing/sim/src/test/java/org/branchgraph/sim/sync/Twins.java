@@ -298,7 +298,17 @@ final class Twins {
     merges++;
     if (conflicts.equals(twins)) {
       compared++;
-      new Commits(place.site).run(source, target, request -> kind.apply(place.site, request));
+      MergeRequest asked = kind.apply(place.site, MergeRequest.newBuilder()).build();
+      boolean isReviewed =
+          conflicts.isEmpty() && asked.getKindCase() == MergeRequest.KindCase.KIND_NOT_SET;
+      Reviewed review = isReviewed ? Reviewed.of(place.site, source, target) : null;
+      long stamp =
+          new Commits(place.site)
+              .run(source, target, request -> kind.apply(place.site, request))
+              .getStamp();
+      if (review != null && review.isOf(source, stamp)) {
+        review.assertIsWhatWasMerged(stamp);
+      }
       new Commits(plain).run(twinSource, target, request -> kind.apply(plain, request));
       assertAlike(place, target);
     } else {

@@ -3,9 +3,10 @@ package org.branchgraph.cli.history;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.branchgraph.api.DiffPage;
 import org.branchgraph.api.NamedSnapshot;
-import org.branchgraph.api.Snapshot;
 import org.branchgraph.cli.common.BulkCommand;
 import org.branchgraph.cli.common.UsageException;
 import org.branchgraph.client.Branch;
@@ -55,17 +56,25 @@ public final class DiffCommand extends BulkCommand {
     NamedSnapshot a = snapshot(db, sides[0]);
     NamedSnapshot b = snapshot(db, sides[1]);
     Inspector inspector = db.inspector();
-    List<Snapshot> starts =
-        to == null ? inspector.bases(b.getSnapshot(), a.getSnapshot()) : List.of(a.getSnapshot());
-    inspector.diff(starts, b.getSnapshot(), only.selection(), page -> changes.add(page, output));
+    Consumer<DiffPage> listing = page -> changes.add(page, output);
+    Long baseStamp = null;
+    if (to == null) {
+      baseStamp =
+          inspector
+              .review(b.getSnapshot(), a.getSnapshot(), only.selection(), listing)
+              .getFirst()
+              .getStamp();
+    } else {
+      inspector.diff(a.getSnapshot(), b.getSnapshot(), only.selection(), listing);
+    }
     String advice =
-        "%nTo merge just this: merge %s@%s --into %s"
-            .formatted(b.getName(), b.getSnapshot().getStamp(), a.getName());
+        "%nTo merge just this: merge %s@%s --into %s%s"
+            .formatted(b.getName(), b.getSnapshot().getStamp(), a.getName(), only.arguments());
     output.result(
         new Document(
             new Side(a.getName(), a.getSnapshot().getStamp()),
             new Side(b.getName(), b.getSnapshot().getStamp()),
-            to == null ? starts.getFirst().getStamp() : null,
+            baseStamp,
             changes.document()),
         changes.text() + (to == null ? advice : ""));
   }

@@ -37,6 +37,12 @@ public record SnapshotFactory(
     return new FixedSnapshot(layers.reader(), views, branch, view);
   }
 
+  /** For a job that has leased the stamp. Retention is then no limit, though the horizon is. */
+  public FixedSnapshot leased(BranchReader layers, long stamp) {
+    return new FixedSnapshot(
+        layers.reader(), views, layers.branch(), views.leased(layers.branch(), stamp));
+  }
+
   public WeakSnapshot weak(BranchReader layers, Begin begin) {
     return new WeakSnapshot(layers, clock, floor, views, fallbacks, rollCall, begin);
   }

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Snapshot;
@@ -40,13 +39,10 @@ import org.branchgraph.core.merge.base.MergeReceipts;
 import org.branchgraph.core.merge.base.Replay;
 import org.branchgraph.core.merge.base.SourcePin;
 import org.branchgraph.core.merge.remains.CollectedLinkConflicts;
-import org.branchgraph.core.merge.remains.FormerLinks;
 import org.branchgraph.core.merge.remains.Incarnations;
 import org.branchgraph.core.merge.remains.PrunableRemains;
-import org.branchgraph.core.merge.remains.RemainsUnseenByReplay;
 import org.branchgraph.core.merge.remains.Repeats;
 import org.branchgraph.core.merge.remains.Resurrection;
-import org.branchgraph.core.merge.remains.SweptSnapshot;
 import org.branchgraph.core.merge.remains.UndoneDeletions;
 import org.branchgraph.core.merge.remains.Visibility;
 import org.branchgraph.core.merge.route.JunctionRoutes;
@@ -59,14 +55,11 @@ import org.branchgraph.core.merge.sides.Edits;
 import org.branchgraph.core.merge.sides.LaterSteps;
 import org.branchgraph.core.merge.sides.MergeKind;
 import org.branchgraph.core.merge.sides.MergeSide;
-import org.branchgraph.core.merge.sides.MissingRecords;
 import org.branchgraph.core.merge.sides.Outcome;
 import org.branchgraph.core.merge.sides.PaidChanges;
 import org.branchgraph.core.merge.sides.Picks;
 import org.branchgraph.core.merge.sides.Sides;
 import org.branchgraph.core.merge.sides.StoredReader;
-import org.branchgraph.core.merge.sides.StoredSides;
-import org.branchgraph.core.merge.sides.UsersDeletions;
 import org.branchgraph.core.merge.sides.WalkMemory;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
@@ -111,6 +104,7 @@ public final class Merge {
   private final UnaryOperator<MergeSide> checked;
   private final Uncollected uncollected;
   private final StoredReader reads;
+  private final Comparison.Opener opener;
   private final Conflicts conflicts = new Conflicts();
   private final CutSearch cutSearch;
   private boolean sourceHasCommits;
@@ -161,6 +155,7 @@ public final class Merge {
     cutSearch = new CutSearch(heap);
     this.deadline = new LaterSteps(heap, deadline);
     reads = new StoredReader(router, reader, this.deadline);
+    opener = new Comparison.Opener(catalog, clock, views, reads, uncollected);
     pager = new ChangePager(heap, request, deadline);
   }
 
@@ -375,18 +370,18 @@ public final class Merge {
   private Edits compare(
       View source, List<View> views, long exchangedUntil, int fibers, Outcome outcome) {
     basesCount = views.size();
-    StoredSides stored = storedSides(source, views);
-    PrunableRemains prunableRemains = prunableRemains(source, views);
-    Sides sides = sides(source, views, stored, prunableRemains);
     Edits edits = new Edits(outcome);
-    Incarnations incarnations = incarnations(source, prunableRemains.doubtedInSourceAlone(), edits);
-    lateProps = new LateTargetProps(sides, conflicts, edits);
-    Picks picks = Picks.of(request.getOnly(), sides);
-    listDoubts(source, views.getFirst(), exchangedUntil, picks);
     try (WalkMemory memory = new WalkMemory(heap);
         deadline) {
-      FormerLinks undone = new FormerLinks(kind, stored, prunableRemains, memory);
-      uncollected.removeFormerLinks(undone::removedAmong);
+      Comparison comparison =
+          opener.open(kind, request.getPrefer(), views, source, targetRead, checked, memory);
+      Sides sides = comparison.sides();
+      PrunableRemains prunableRemains = comparison.prunableRemains();
+      Incarnations incarnations =
+          incarnations(source, prunableRemains.doubtedInSourceAlone(), edits);
+      lateProps = new LateTargetProps(sides, conflicts, edits);
+      Picks picks = Picks.of(request.getOnly(), sides);
+      listDoubts(source, views.getFirst(), exchangedUntil, picks);
       ChunkMerger chunks = new ChunkMerger(sides, picks, target, conflicts, edits, memory);
       ThreeWay threeWay =
           new ThreeWay(
@@ -401,10 +396,11 @@ public final class Merge {
               Bases.lackOldImports(catalog.view(), source, views));
       List<Version> formerLinks = new ArrayList<>();
       Counterparts counterparts = new Counterparts(sides, picks, conflicts, edits, memory);
-      SourceChanges changes =
-          new SourceChanges(
-              reads, uncollected, pager, source, views, sides, prunableRemains, chunks, fibers);
+      SourceChanges changes = comparison.changes();
       changes.forEach(
+          pager,
+          fibers,
+          chunks::without,
           link -> {
             memory.take(link.getSerializedSize());
             formerLinks.add(Records.detached(link));
@@ -416,7 +412,9 @@ public final class Merge {
           });
       if (isLimited()) {
         counterparts.settle(
-            each -> changes.forEach(_ -> {}, (page, _) -> each.accept(page)),
+            each ->
+                changes.forEach(
+                    pager, fibers, chunks::without, _ -> {}, (page, _) -> each.accept(page)),
             threeWay::decideUnselected);
       }
       sourceHasCommits |= changes.metAny();
@@ -433,17 +431,13 @@ public final class Merge {
       // An entity that a limited merge brings back may have links to others that it does not.
       if (!isStopped() && (uncollected.metRemains() || filled || isPartial())) {
         Visibility visibility = visibility(source, views, sides, outcome, edits, memory);
-        if (uncollected.metRemains() && picks.takesWholeEntities()) {
-          visibility.expectArrivals(picks);
-        }
-        visibility.revive(
-            collectedLinkConflicts(source, sides, prunableRemains, edits), isLimited());
+        revive(visibility, picks, collectedLinkConflicts(source, sides, prunableRemains, edits));
         visibility.revival().handOn(isPartial() ? List.of() : formerLinks, outcome.written());
         if (kind != MergeKind.MERGE && !isLimited() && !isStopped()) {
           visibility.rebury(reads, source, edits, memory);
         }
         incarnations.handOnDoubts(visibility.revival().revived());
-        undone.markUndone(outcome.written(), edits);
+        comparison.formerLinks().markUndone(outcome.written(), edits);
         if (!isPartial()) {
           visibility.markPassedOver(incarnations);
         }
@@ -452,11 +446,11 @@ public final class Merge {
     return edits;
   }
 
-  private StoredSides storedSides(View source, List<View> bases) {
-    return new StoredSides(
-        bases.stream().map(view -> stored(() -> view)).toList(),
-        stored(() -> source),
-        checked.apply(stored(targetRead)));
+  private void revive(Visibility visibility, Picks picks, CollectedLinkConflicts linkConflicts) {
+    if (uncollected.metRemains() && picks.takesWholeEntities()) {
+      visibility.expectArrivals(picks);
+    }
+    visibility.revive(linkConflicts, isLimited());
   }
 
   private Visibility visibility(
@@ -471,19 +465,6 @@ public final class Merge {
         reads.changes(bases, () -> source, Part::isOwned),
         new Resurrection(sides, live, sides.stored().source(), target, naming, edits, memory),
         outcome);
-  }
-
-  private Sides sides(
-      View source, List<View> views, StoredSides stored, PrunableRemains prunableRemains) {
-    uncollected.ignore(new RemainsUnseenByReplay(kind, stored, prunableRemains)::among);
-
-    MissingRecords inSource = absences(side(() -> source), () -> source, views);
-    MissingRecords inTarget = absences(checked.apply(side(targetRead)), targetRead, views);
-    boolean lackMarks =
-        views.stream().anyMatch(view -> !view.withUnkeptImports(catalog.view()).isEmpty());
-    Bases bases = new Bases(views.stream().map(view -> side(() -> view)).toList(), lackMarks);
-    return new Sides(
-        bases, inSource.side(), inTarget.side(), stored, inSource, inTarget, request.getPrefer());
   }
 
   private void carryRepeats(
@@ -542,32 +523,6 @@ public final class Merge {
     new ChangePager(heap, request, deadline).page(all, Spans.all(), (it, _) -> slices.accept(it));
   }
 
-  private PrunableRemains prunableRemains(View source, List<View> bases) {
-    Ancestry ancestry = new Ancestry(catalog, router, views, reader, deadline);
-    View into = targetRead.get();
-    return new PrunableRemains(
-        bases.stream().map(view -> new SweptSnapshot(ancestry, view, stored(() -> view))).toList(),
-        new SweptSnapshot(ancestry, source, stored(() -> source)),
-        new SweptSnapshot(ancestry, into, stored(targetRead)),
-        ancestry.partedAt(Stream.concat(bases.stream(), Stream.of(source, into)).toList()),
-        request.getPrefer());
-  }
-
-  private MissingRecords absences(MergeSide side, Supplier<View> view, List<View> bases) {
-    MissingRecords.Trust trust =
-        MissingRecords.Trust.of(catalog.view(), view.get(), bases, clock.now());
-    return new MissingRecords(
-        side,
-        stored(view),
-        side(bases::getFirst),
-        trust.forgotten().stream().map(each -> stored(() -> each)).toList(),
-        trust.forgotten().stream()
-            .flatMap(
-                each -> UsersDeletions.since(each, view, catalog.view(), this::stored).stream())
-            .toList(),
-        trust);
-  }
-
   private void settleCuts(
       Sides sides, View base, boolean droppedLink, Edits edits, Outcome outcome) {
     cutting = sides;
@@ -588,8 +543,7 @@ public final class Merge {
   }
 
   private MergeSide side(Supplier<View> view) {
-    return (spans, limit, content) ->
-        uncollected.read(view.get(), spans, limit, content, deadline.get());
+    return opener.side(view);
   }
 
   private MergeSide stored(Supplier<View> view) {

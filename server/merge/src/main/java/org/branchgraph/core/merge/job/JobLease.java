@@ -29,6 +29,7 @@ public final class JobLease {
 
   private static final long RENEWAL_MILLIS = 1000;
   private static final long STEP_MILLIS = 120_000;
+  private static final long WHOLE_MILLIS = 86_400_000;
 
   private final Lane lane;
   private final Catalog catalog;
@@ -78,6 +79,11 @@ public final class JobLease {
       throw lost();
     }
     return lane.deadline(STEP_MILLIS);
+  }
+
+  /** For work that cannot be cut into steps. It ends early only if the job is lost. */
+  public Deadline whileItLasts() {
+    return lane.deadline(WHOLE_MILLIS).abandonedWhen(() -> ended);
   }
 
   public void report(MergeProgress.Phase phase, Supplier<Float> share) {

@@ -63,8 +63,19 @@ public final class LargeMerge {
   private static final int OPEN_ATTEMPTS = 2;
 
   private static final int CATCH_UPS_MAX = 5;
-  private static final long RULES_MILLIS = 120_000;
   private static final long CAUGHT_UP = 200 * Stamps.MILLISECOND;
+
+  /** Rules that take longer do not hold the target's writers, unless the outcome is in question. */
+  private static final long QUICK_RULES = 3 * Stamps.SECOND;
+
+  /**
+   * @param holds whether the outcome is still right after the target's commits
+   * @param refusal by the rules
+   */
+  private record Verdict(boolean holds, @Nullable MergeResult refusal) {
+    static final Verdict OVERTAKEN = new Verdict(false, null);
+    static final Verdict PASSED = new Verdict(true, null);
+  }
 
   private final JobLease driver;
   private final Caller caller;
@@ -83,6 +94,12 @@ public final class LargeMerge {
 
   /** The target's stamp up to which the outcome is known to hold. */
   private long checked;
+
+  /** Since the rules were last evaluated, the target has taken a commit. */
+  private boolean hasUnjudgedCommit;
+
+  /** Since then, it has taken another merge, or the outcome has been revised. */
+  private boolean hasUnjudgedMerge;
 
   private @Nullable OutcomeSpool lastSpool;
 
@@ -196,19 +213,11 @@ public final class LargeMerge {
     lastSpool = spool;
     MergeResult result =
         readingTarget(() -> merge.decide(() -> target, FIBERS, whileWanted(merge, spool)));
-    int into = driver.job().getTarget();
-    MergeResult refusal =
-        rules.refusal(merge, result, spool, into, () -> checked, rpc.lane().deadline(RULES_MILLIS));
-    if (refusal != null || !merge.writes()) {
-      MergeResult ending =
-          refusal != null
-              ? refusal
-              : merge.isWanted() ? result.toBuilder().setStamp(checked).build() : result;
-      driver.change(
-          (update, job) -> {
-            source.requireNoRevival(update);
-            job.setCopied(true).getEndingBuilder().setResult(ending);
-          });
+    boolean hasRules = rules.takeTurn(merge, spool, driver.job().getTarget());
+    if (!merge.writes()) {
+      MergeResult refusal = hasRules ? judge(result, spool) : null;
+      MergeResult idle = merge.isWanted() ? result.toBuilder().setStamp(checked).build() : result;
+      endWithoutCommit(refusal != null ? refusal : idle);
       return merge;
     }
     MergeNotes.record(request.getMessage(), caller.user(), request.getRequestId())
@@ -222,8 +231,12 @@ public final class LargeMerge {
     if (driver.job().getEpoch() == 0) {
       stageIfPossible(() -> landing.stage(spool, merge.receipt(result).getKey()));
     }
-    if (!catchUp(merge, spool)) {
+    Verdict verdict = hasRules ? freezeUnderRules(merge, result, spool) : freeze(merge, spool);
+    if (!verdict.holds()) {
       return null;
+    } else if (verdict.refusal() instanceof MergeResult refusal) {
+      endWithoutCommit(refusal);
+      return merge;
     }
     MergeResult restated = merge.restated(result);
     Version receipt = merge.receipt(restated);
@@ -233,6 +246,14 @@ public final class LargeMerge {
     stageIfPossible(() -> landing.stageLast(receipt));
     landing.commit(caller, source, rules, restated, spool.settledAt());
     return merge;
+  }
+
+  private void endWithoutCommit(MergeResult result) {
+    driver.change(
+        (update, job) -> {
+          source.requireNoRevival(update);
+          job.setCopied(true).getEndingBuilder().setResult(result);
+        });
   }
 
   private void stageIfPossible(Runnable staging) {
@@ -271,15 +292,48 @@ public final class LargeMerge {
     };
   }
 
-  /** Leaves the target frozen, and says whether the outcome holds for all of its commits. */
+  /**
+   * Evaluates the rules while the target is open, and again once it is frozen if anything has
+   * changed. Slow rules are spared that for plain commits, which they do not bind.
+   */
+  private Verdict freezeUnderRules(Merge merge, MergeResult result, OutcomeSpool spool) {
+    if (!holdsUntil(landing.latest(), merge, spool) || !catchUp(merge, spool)) {
+      return Verdict.OVERTAKEN;
+    }
+    long began = clock.now();
+    if (judge(merge.restated(result), spool) instanceof MergeResult refusal) {
+      return new Verdict(true, refusal);
+    }
+    boolean areQuick = clock.now() - began <= QUICK_RULES;
+    Verdict frozen = freeze(merge, spool);
+    return frozen.holds() && (hasUnjudgedMerge || (hasUnjudgedCommit && areQuick))
+        ? new Verdict(true, judge(merge.restated(result), spool))
+        : frozen;
+  }
+
+  private @Nullable MergeResult judge(MergeResult result, OutcomeSpool spool) {
+    hasUnjudgedCommit = false;
+    hasUnjudgedMerge = false;
+    return rules.refusal(result, spool, driver.job().getTarget(), checked, driver.whileItLasts());
+  }
+
+  /** Freezes the target, unless the outcome is spoiled before, and follows all of its commits. */
+  private Verdict freeze(Merge merge, OutcomeSpool spool) {
+    if (!catchUp(merge, spool)) {
+      return Verdict.OVERTAKEN;
+    }
+    landing.freeze();
+    return holdsUntil(landing.latest(), merge, spool) ? Verdict.PASSED : Verdict.OVERTAKEN;
+  }
+
+  /** Says whether the outcome holds for the target's commits until a moment ago. */
   private boolean catchUp(Merge merge, OutcomeSpool spool) {
     for (int rounds = 0; rounds < CATCH_UPS_MAX && clock.now() - checked > CAUGHT_UP; rounds++) {
       if (!holdsUntil(landing.latest(), merge, spool)) {
         return false;
       }
     }
-    landing.freeze();
-    return holdsUntil(landing.latest(), merge, spool);
+    return true;
   }
 
   private boolean holdsUntil(long stamp, Merge merge, OutcomeSpool spool) {
@@ -296,9 +350,18 @@ public final class LargeMerge {
                 || merge.cutsOffWith(page, later, spool);
     LaterSteps steps = merge.laterSteps();
     boolean holds =
-        readingTarget(() -> steps.count(() -> StoredReader.pages(delta, steps).noneMatch(bears)));
+        readingTarget(
+            () ->
+                steps.count(
+                    () -> StoredReader.pages(delta, steps).map(this::noted).noneMatch(bears)));
     checked = stamp;
     return holds;
+  }
+
+  private ChangePage noted(ChangePage commits) {
+    hasUnjudgedCommit |= !commits.list().isEmpty();
+    hasUnjudgedMerge |= commits.list().stream().anyMatch(each -> each.part() == Part.MERGED);
+    return commits;
   }
 
   /** A prop is decided anew, and so has no bearing unless the merge rests on all of its entity. */
@@ -327,6 +390,7 @@ public final class LargeMerge {
     } else if (!spool.canReplace()) {
       return true;
     }
+    hasUnjudgedMerge = true;
     spool.replace(revision.writes());
     stageIfPossible(() -> landing.restage(revision.writes()));
     return false;

@@ -5,7 +5,6 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import java.util.List;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.branchgraph.api.MergeConflict;
 import org.branchgraph.api.MergeRequest;
@@ -26,6 +25,7 @@ import org.branchgraph.core.merge.sides.Conflicts;
 import org.branchgraph.core.merge.sides.MergeSide;
 import org.branchgraph.core.merge.sides.Outcome;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.transaction.Overlay;
 import org.branchgraph.core.transaction.Transaction;
 import org.branchgraph.core.view.Views;
@@ -34,9 +34,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds one attempt of a merge to its target's rules, once the outcome is decided.
  *
- * <p>The rules are evaluated on a snapshot, and their reads are not checked at the commit, or any
- * busy target would starve its merges. Instead every merge under rules writes one record, {@link
- * #TURN}. So the merges into a branch take turns, and each is judged with all those before it.
+ * <p>Any commit may bear on a rule. So a small merge commits only if its target has had none since,
+ * and a {@link LargeMerge} evaluates again under its freeze. Every merge under rules also writes
+ * one record, {@link #TURN}, so that none lands unseen by one that began before the rules.
  */
 public final class RuleGuard {
   private static final String KIND = "rule";
@@ -57,41 +57,50 @@ public final class RuleGuard {
     this.request = request;
   }
 
-  /** As the other, for a merge in a transaction, which may not have read all shards lately. */
+  /** Both steps, for a merge in a transaction, which may not have read all shards lately. */
   @Nullable MergeResult refusal(
       Merge merge, MergeResult result, Outcome outcome, Transaction tx, Deadline deadline) {
     if (isBound()) {
       // Also without rules, since there may be some before this commits.
       tx.read(List.of(Spans.of(TURN)), 0, false);
     }
-    LongSupplier latest = () -> views.latest(tx.branch(), tx.deadline()).stamp();
-    return refusal(merge, result, outcome, tx.branch().getId(), latest, deadline);
+    int target = tx.branch().getId();
+    if (!takeTurn(merge, outcome, target)) {
+      return null;
+    } else if (merge.writes() && !tx.countAsRead(tx.wholeView())) {
+      throw Failure.Kind.CONFLICT.because("the target has moved on");
+    }
+    long latest = views.latest(tx.branch(), tx.deadline()).stamp();
+    return refusal(result, outcome, target, latest, deadline);
   }
 
-  /** The result of a merge that would break a rule. Null if it may go on. */
-  @Nullable MergeResult refusal(
-      Merge merge,
-      MergeResult result,
-      Outcome outcome,
-      int target,
-      LongSupplier stamp,
-      Deadline deadline) {
+  boolean hasRules(int target) {
+    return !rulesOf(catalog.view(), target).isEmpty();
+  }
+
+  /** Takes up the rules that the target has now. Returns whether they have a say in this merge. */
+  boolean takeTurn(Merge merge, Outcome outcome, int target) {
     rules = rulesOf(catalog.view(), target);
-    if (rules.isEmpty() || merge.isRepeat() || merge.isStopped()) {
-      return null;
+    boolean isJudged = !rules.isEmpty() && !merge.isRepeat() && !merge.isStopped();
+    if (isJudged && merge.writes()) {
+      outcome.write(Records.of(TURN, Int64Value.of(request.getRequestId())));
     }
+    return isJudged;
+  }
+
+  /**
+   * The result of a merge that would break a rule. Null if it may go on. Unless it is a dry run,
+   * the stamp must have been taken after {@link #takeTurn}.
+   */
+  @Nullable MergeResult refusal(
+      MergeResult result, Outcome outcome, int target, long stamp, Deadline deadline) {
     MergeSide written = outcome.written();
     Overlay overlay = new Overlay(spans -> written.pages(spans, 0, false));
     Violations broken =
         overlay.all() instanceof List<Version> all && all.isEmpty()
             ? Violations.getDefaultInstance()
-            : checker.check(rules, target, stamp.getAsLong(), overlay, deadline);
-    if (broken.getCount() > 0) {
-      return refusal(broken, result);
-    } else if (merge.writes()) {
-      outcome.write(Records.of(TURN, Int64Value.of(request.getRequestId())));
-    }
-    return null;
+            : checker.check(rules, target, stamp, overlay, deadline);
+    return broken.getCount() > 0 ? refusal(broken, result) : null;
   }
 
   /** A large merge may take hours. */

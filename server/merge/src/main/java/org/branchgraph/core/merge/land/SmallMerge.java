@@ -46,6 +46,9 @@ public final class SmallMerge implements Outcome {
   /** Only a large merge can outlast a call, or stop the commits that keep overtaking it. */
   private static final long PATIENCE_MILLIS = 5000;
 
+  /** Under rules, any commit on the target overtakes a try. */
+  private static final int TRIES_UNDER_RULES = 3;
+
   private final Lane lane;
   private final Catalog catalog;
   private final HeapBudget heap;
@@ -58,6 +61,7 @@ public final class SmallMerge implements Outcome {
   private final Deadline patience;
   private final NavigableMap<ByteString, Version> writes = new TreeMap<>(Spans.ORDER);
   private final Account memory;
+  private int tries;
   private long records;
   private long bytes;
   private boolean wasEmpty;
@@ -117,6 +121,9 @@ public final class SmallMerge implements Outcome {
     writes.clear();
     records = 0;
     bytes = 0;
+    if (++tries > TRIES_UNDER_RULES && rules.hasRules(tx.branch().getId())) {
+      expectLongSearch();
+    }
     Supplier<View> read = () -> Snapshots.view(catalog.view(), tx.branch(), tx.snapshot());
     Merge merge =
         merges.create(

@@ -13,9 +13,9 @@ import org.branchgraph.core.merge.sides.StoredSides.Headers;
  * Finds the entities that have come into sight between the base and the source. That is a change
  * even where all their values are those of some remains.
  */
-record Arrivals(MergeKind kind, StoredSides stored) {
+public record Arrivals(MergeKind kind, StoredSides stored) {
   /** Of a page of the source's changes, those that the target has collected. */
-  List<String> among(ChangePage changes) {
+  public List<String> among(ChangePage changes) {
     List<String> ids =
         changes.list().stream()
             .filter(

@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,14 +36,6 @@ import org.branchgraph.core.merge.sides.WalkMemory;
  * live entity links to. Whatever else was written becomes {@link Remains}.
  */
 public final class Resurrection {
-  private enum Standing {
-    /** It is live in the target, or comes to it from the source for the first time. */
-    LIVE,
-    /** The target has collected it, and the source has not. */
-    LIVE_IN_SOURCE,
-    COLLECTED;
-  }
-
   private final Sides sides;
   private final MergeSide liveSource;
   private final MergeSide storedSource;
@@ -246,13 +237,7 @@ public final class Resurrection {
   }
 
   private Map<String, Standing> standings(Collection<String> ids) {
-    Map<String, Standing> standings = new HashMap<>();
-    ids.forEach(id -> standings.put(id, Standing.LIVE));
-    List<String> notLive = liveTarget.missing(ids);
-    notLive.forEach(id -> standings.put(id, Standing.LIVE_IN_SOURCE));
-    sides.target().missing(notLive).forEach(id -> standings.put(id, Standing.LIVE));
-    liveSource.missing(notLive).forEach(id -> standings.put(id, Standing.COLLECTED));
-    return standings;
+    return Standing.of(ids, sides, liveSource, liveTarget);
   }
 
   private void revive(String id) {

@@ -13,6 +13,7 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Remains;
+import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.merge.sides.MergeSide;
@@ -28,9 +29,13 @@ import org.jspecify.annotations.Nullable;
  * @param unmarked whether a deletion may have left no mark, so that only its header shows it
  */
 public record SeveredChanges(StoredReader reads, View base, View source, boolean unmarked) {
-  /** Takes the two views as if nothing had been collected. */
-  public void forEach(MergeSide before, MergeSide after, Consumer<Difference.Slice> visitor) {
-    for (ChangePage page : reads.changes(List.of(base), () -> source, Part::isBody)) {
+  /** Of the links into the span's entities. Takes the views as if nothing had been collected. */
+  public void forEach(
+      Span span, MergeSide before, MergeSide after, Consumer<Difference.Slice> visitor) {
+    Iterable<ChangePage> pages =
+        StoredReader.pages(reads.delta(base, source, Part::isBody), span, reads.deadline())
+            ::iterator;
+    for (ChangePage page : pages) {
       reads
           .side(() -> source)
           .forEach(

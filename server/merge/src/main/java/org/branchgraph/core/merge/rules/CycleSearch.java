@@ -69,15 +69,12 @@ final class CycleSearch {
     graph.reportCycles(added, findings);
   }
 
-  /** One beside a link with the same ends joins nothing anew. */
+  /** The outcome also has the links whose props it changes. */
   private List<Link> newAmong(List<Link> links, GraphState before) {
     List<Link> fresh = new ArrayList<>();
     for (List<Link> some : Lists.partition(links, SPANS_PER_READ)) {
-      List<Span> parallels =
-          some.stream()
-              .map(link -> Spans.of(Keys.of(link.getSource(), Part.OUT, type, link.getTarget())))
-              .toList();
-      Iterator<List<Version>> stored = Lookups.toEnds(parallels, before::read).iterator();
+      List<Span> records = some.stream().map(link -> Spans.of(Keys.out(link))).toList();
+      Iterator<List<Version>> stored = Lookups.toEnds(records, before::read).iterator();
       some.stream().filter(_ -> stored.next().isEmpty()).forEach(fresh::add);
     }
     return fresh;

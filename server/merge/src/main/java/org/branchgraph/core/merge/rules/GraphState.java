@@ -5,6 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.branchgraph.api.Datum;
 import org.branchgraph.api.Query;
@@ -74,14 +75,14 @@ final class GraphState implements AutoCloseable {
     }
   }
 
-  void rows(Query query, Consumer<ResultRow> visitor) {
+  void rows(Query query, Set<String> unordered, Consumer<ResultRow> visitor) {
     List<String> columns = new ArrayList<>();
     pages(
         query,
         page -> {
           columns.addAll(page.getColumnsList());
           for (Iterator<Datum> data = page.getValuesList().iterator(); data.hasNext(); ) {
-            visitor.accept(new ResultRow(data, columns.size()));
+            visitor.accept(new ResultRow(data, columns, unordered));
           }
         });
   }

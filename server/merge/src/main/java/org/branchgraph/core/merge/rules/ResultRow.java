@@ -2,6 +2,7 @@ package org.branchgraph.core.merge.rules;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterators;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
@@ -9,23 +10,48 @@ import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import org.branchgraph.api.Datum;
 import org.branchgraph.api.Link;
 
 /**
  * A row of a rule's query, as a text that tells it from others. Entities and links count by their
- * names, so one that was broken already may be edited. The order within a list does not count.
+ * names, so one that was broken already may be edited. Other values are equal where {@code =} says
+ * so, except that a list which the query has collected has no order.
  */
 final class ResultRow {
   static final int BYTES_PER_HASH = 150;
 
-  private final String text;
+  private final List<String> columns;
+  private final Set<String> unordered;
+  private final List<Datum> values = new ArrayList<>();
+
+  /** With one form for all numbers that are equal. */
+  private final String canonical;
+
   private String id = "";
 
-  /** Takes so many values from the data. */
-  ResultRow(Iterator<Datum> data, int columns) {
-    text = String.join(", ", take(data, columns));
+  /** Takes a value for each column from the data. */
+  ResultRow(Iterator<Datum> data, List<String> columns, Set<String> unordered) {
+    this.columns = columns;
+    this.unordered = unordered;
+    canonical = row(Iterators.transform(data, this::noted));
+  }
+
+  private Datum noted(Datum datum) {
+    values.add(datum);
+    double real = datum.getReal();
+    return datum.hasReal() && real < 0x1p63 && real == (double) (long) real
+        ? Datum.newBuilder().setInteger((long) real).build()
+        : datum;
+  }
+
+  private String row(Iterator<Datum> data) {
+    StringJoiner row = new StringJoiner(", ");
+    columns.forEach(column -> row.add(take(data, unordered.contains(column))));
+    return row.toString();
   }
 
   /** That of its first entity, or of its first link's source; empty if it has neither. */
@@ -34,22 +60,22 @@ final class ResultRow {
   }
 
   String text() {
-    return text;
+    return row(values.iterator());
   }
 
   HashCode hash() {
-    return Hashing.sha256().hashString(text, UTF_8);
+    return Hashing.sha256().hashString(canonical, UTF_8);
   }
 
   private List<String> take(Iterator<Datum> data, int count) {
     List<String> texts = new ArrayList<>();
     while (texts.size() < count) {
-      texts.add(take(data));
+      texts.add(take(data, false));
     }
     return texts;
   }
 
-  private String take(Iterator<Datum> data) {
+  private String take(Iterator<Datum> data, boolean isUnordered) {
     Datum datum = data.next();
     return switch (datum.getKindCase()) {
       case KIND_NOT_SET -> "null";
@@ -61,13 +87,18 @@ final class ResultRow {
       case ENTITY -> entity(datum.getEntity().getId());
       case LINK -> link(datum.getLink());
       case PATH -> String.join(" ", take(data, 2 * datum.getPath() + 1));
-      case LIST -> take(data, datum.getList()).stream().sorted().toList().toString();
+      case LIST -> list(data, datum.getList(), isUnordered);
       case MAP -> {
         Map<String, String> map = new TreeMap<>();
-        datum.getMap().getKeysList().forEach(key -> map.put(quoted(key), take(data)));
+        datum.getMap().getKeysList().forEach(key -> map.put(quoted(key), take(data, false)));
         yield map.toString();
       }
     };
+  }
+
+  private String list(Iterator<Datum> data, int size, boolean isUnordered) {
+    List<String> items = take(data, size);
+    return (isUnordered ? items.stream().sorted().toList() : items).toString();
   }
 
   private String entity(String name) {

@@ -8,7 +8,9 @@ import com.google.common.collect.Multiset;
 import com.google.common.hash.HashCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import org.branchgraph.api.Begin;
 import org.branchgraph.api.Datum;
 import org.branchgraph.api.Query;
@@ -30,8 +32,16 @@ import org.branchgraph.core.transaction.Transactions;
 import org.branchgraph.core.transaction.session.QueryEngine;
 import org.jspecify.annotations.Nullable;
 
-/** Finds what breaks rules. A rule that cannot be evaluated counts as broken. */
-public record RuleChecker(Transactions transactions, QueryEngine.Factory engines, HeapBudget heap) {
+/**
+ * Finds what breaks rules. A rule that cannot be evaluated counts as broken.
+ *
+ * @param unorderedColumns of a query's text, those whose lists have no order of their own
+ */
+public record RuleChecker(
+    Transactions transactions,
+    QueryEngine.Factory engines,
+    HeapBudget heap,
+    BiFunction<String, Deadline, Set<String>> unorderedColumns) {
   private static final int LISTED_PER_RULE = 100;
   private static final int EXAMPLE_LENGTH_MAX = 400;
 
@@ -85,7 +95,7 @@ public record RuleChecker(Transactions transactions, QueryEngine.Factory engines
     return new GraphState(transactions, tx, outcome, engines, heap.open());
   }
 
-  private static void evaluate(
+  private void evaluate(
       Rule rule, GraphState before, @Nullable GraphState after, Account memory, Findings findings) {
     switch (rule.getKindCase()) {
       case ACYCLIC -> {
@@ -162,24 +172,27 @@ public record RuleChecker(Transactions transactions, QueryEngine.Factory engines
   }
 
   /** The rows that the result has more often than the target; without a merge, all rows. */
-  private static void newRows(
+  private void newRows(
       Query query,
       GraphState before,
       @Nullable GraphState after,
       Account memory,
       Findings findings) {
+    Set<String> unordered = unorderedColumns.apply(query.getText(), before.deadline());
     if (after == null) {
-      before.rows(query, row -> findings.add(row.id(), row.text()));
+      before.rows(query, unordered, row -> findings.add(row.id(), row.text()));
       return;
     }
     Multiset<HashCode> known = HashMultiset.create();
     AtomicBoolean isRead = new AtomicBoolean();
     after.rows(
         query,
+        unordered,
         row -> {
           if (!isRead.getAndSet(true)) {
             before.rows(
                 query,
+                unordered,
                 old -> {
                   memory.keep(ResultRow.BYTES_PER_HASH);
                   known.add(old.hash());

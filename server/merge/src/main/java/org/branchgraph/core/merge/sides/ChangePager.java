@@ -21,7 +21,7 @@ import org.branchgraph.core.runtime.Parallel;
 
 /** Hands a merge its changes page by page, each with the account that pays for deciding it. */
 public final class ChangePager {
-  static final int PAGE_RECORDS_MAX = 2500;
+  public static final int PAGE_RECORDS_MAX = 2500;
 
   /** How often a prop or a content is in memory while it is merged. */
   public static final int COPIES = 5;

@@ -18,6 +18,7 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Remains;
+import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.merge.remains.Incarnations;
@@ -87,14 +88,16 @@ public record StoredReader(Router router, ViewReader reader, Supplier<Deadline> 
 
   /** Each is read when it is wanted. */
   public static Stream<ChangePage> pages(ViewDiff delta, Supplier<Deadline> deadline) {
+    return pages(delta, Spans.all(), deadline);
+  }
+
+  public static Stream<ChangePage> pages(ViewDiff delta, Span span, Supplier<Deadline> deadline) {
     Function<ByteString, ChangePage> from =
         key ->
             delta.page(
-                Spans.between(key, Spans.all().getTo()),
-                ChangePager.PAGE_RECORDS_MAX,
-                deadline.get());
+                Spans.between(key, span.getTo()), ChangePager.PAGE_RECORDS_MAX, deadline.get());
     return Stream.iterate(
-        from.apply(Spans.all().getFrom()),
+        from.apply(span.getFrom()),
         Objects::nonNull,
         page -> page.resume().isEmpty() ? null : from.apply(page.resume()));
   }
