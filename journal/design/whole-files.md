@@ -27,7 +27,7 @@ Bulk writers skip, and single edits are refused. Whoever writes `MATCH (n) SET .
 
 An import makes a new file in many commits: entities first, then links. Its commits have a mark already, and may fill what is empty. Until it ends, reading the file is an error, `check` names it, and a merge refuses it.
 A store's missing chunks would read as fill values, so the importer writes its metadata last. The importer of 0.6.0 and an import in parts by commits do not.
-Parts of 0.6.0 that go by commits have no mark, and are refused at a file. Loads by files are one commit, and have only the rules that need no read.
+Parts of 0.6.0 that go by commits have no mark, and are refused at a file. Loads by files are one commit, and have only the rules that need no read. An import in parts therefore does not notice links to chunks that were cut out of an export; `check` does, for files.
 
 ## Under faults
 

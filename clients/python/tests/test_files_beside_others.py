@@ -99,6 +99,30 @@ def test_an_import_without_their_links_writes_nothing(
     assert b"is a file or store" in done.stderr and copy.digest().digest == before
 
 
+@pytest.mark.parametrize(
+    "options",
+    [
+        [],
+        pytest.param(
+            ["--part", "1/1"],
+            marks=pytest.mark.xfail(strict=True, reason="no part sees a row beside its links"),
+        ),
+    ],
+)
+def test_an_import_that_lacks_a_files_link_writes_nothing(
+    cluster: Cluster, db: Database, branch: Branch, tmp_path: Path, options: list[str]
+) -> None:
+    copy = db.branch("main").fork(branch.name + "-copy")
+    before = copy.digest().digest
+    write(branch, 0)
+    entities = exported(cluster, branch, tmp_path / "export")[:2]
+    (tmp_path / "links.csv").write_text("source,type,target\na,to,b\n")
+    command = [str(LAUNCHER), "import", "--branch", copy.name, "--config", str(cluster.config)]
+    links = ["--links", f"{tmp_path}/links.csv", "--no-attach"]
+    done = subprocess.run([*command, *entities, *links, *options], capture_output=True, check=False)
+    assert b"is a file or store" in done.stderr and copy.digest().digest == before
+
+
 def test_parts_that_go_by_commits_carry_them(
     cluster: Cluster, db: Database, branch: Branch, tmp_path: Path
 ) -> None:
