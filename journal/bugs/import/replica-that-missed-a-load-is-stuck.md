@@ -15,4 +15,4 @@ A stuck replica tries that before each snapshot, and follows nobody meanwhile, s
 
 **Cost.** A snapshot is still needed if the others have pruned or erased the layer since, or split the shard within the missing rows, and for loads that committed before the upgrade was finished.
 
-**Test.** `MissedLoadTest`. The cases for room and for `status` each fail with their part of the fix taken out.
+**Test.** `MissedLoadTest`. The cases for room and for `status` each fail with their part of the fix taken out. The case after pruning is marked as a known issue.

@@ -21,6 +21,7 @@ import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.Edits;
 import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A node is down from a load's first row to its end. */
@@ -42,12 +43,7 @@ class MissedLoadTest {
           SimBranch large = site.branch("main").fork("large");
           assertThat(site.cluster.shardOf(large, "root").getId())
               .isEqualTo(site.cluster.shardOf(small, "root").getId());
-          for (int i = 0; i < 6; i++) {
-            byte[] noise = new byte[256 << 10];
-            world.random().nextBytes(noise);
-            String id = "scan" + i;
-            large.write(tx -> tx.create(id, "Scan", Map.of(), ByteString.copyFrom(noise)));
-          }
+          fill(site, large);
           boolean isRefused = world.seed() % 2 == 0;
           if (isRefused) {
             ((Edits) rows::add).link("e1", "to", "nobody");
@@ -109,6 +105,44 @@ class MissedLoadTest {
           assertThat(site.digest("main")).isEqualTo(site.digest("twin"));
           site.assertSound();
         });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "once the others have pruned a load's layer, only a snapshot of the shard helps",
+      failsWith = "replicas that are behind")
+  void replicaCatchesUpInThatRoomAlsoAfterTheOthersHavePruned() {
+    Seeds.run(
+        1,
+        world -> {
+          Site site = new Site(world, SPEC.withRetention(10_000));
+          SimBranch small = site.branch("main").fork("small");
+          fill(site, site.branch("main").fork("large"));
+          SimNode absent = loadWithoutOneNode(site, small, rows(world));
+          small.write(tx -> tx.put("e1", "Lake", Map.of(), ByteString.EMPTY));
+          site.age();
+
+          setRoom(absent, TIGHT);
+          absent.start();
+          world.sleep(30_000);
+
+          assertThat(site.cluster.shardOf(small, "root").getBehindList())
+              .as("replicas that are behind")
+              .isEmpty();
+        });
+  }
+
+  private static void fill(Site site, SimBranch branch) {
+    for (int i = 0; i < 6; i++) {
+      byte[] noise = new byte[256 << 10];
+      site.world.random().nextBytes(noise);
+      String id = "scan" + i;
+      branch.write(
+          tx -> {
+            tx.create(id, "Scan", Map.of(), ByteString.copyFrom(noise));
+            tx.link("root", "has", id);
+          });
+    }
   }
 
   private static void setRoom(SimNode node, Room room) {
