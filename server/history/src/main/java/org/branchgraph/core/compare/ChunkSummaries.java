@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.branchgraph.api.ArrayChange;
 import org.branchgraph.api.Chunks;
 import org.branchgraph.api.EntityChange;
@@ -55,12 +54,12 @@ public final class ChunkSummaries {
     @Override
     public @Nullable EntityState unchanged(String id) {
       EntityState state = state(to, id);
-      return state != null && state.equals(state(from, id)) ? state : null;
+      return Objects.equals(state, state(from, id)) ? state : null;
     }
 
     @Override
     public ByteString content(String id, EntityState state) {
-      View view = state.equals(state(to, id)) ? to : from;
+      View view = Objects.equals(state, state(to, id)) ? to : from;
       return Pages.versions(
               reader.read(view, List.of(Spans.of(Keys.content(id))), 0, true, deadline).getFirst())
           .getFirst()
@@ -122,31 +121,31 @@ public final class ChunkSummaries {
   }
 
   private @Nullable ByteString firstChangedLink(String id) {
-    return links(id, 1)
-        .filter(link -> Slots.isLink(link.key()) && link.differs())
-        .map(RecordChange::key)
-        .findFirst()
-        .orElse(null);
+    for (Span rest = Slots.all(id); rest != null; ) {
+      ChangePage page = source.links(rest, 1);
+      for (RecordChange link : page.list()) {
+        if (Slots.isLink(link.key()) && link.differs()) {
+          return link.key();
+        }
+      }
+      rest = after(page, rest);
+    }
+    return null;
   }
 
-  /** Each page is read when it is wanted. */
-  private Stream<RecordChange> links(String id, int limit) {
-    Span all = Slots.all(id);
-    return Stream.iterate(
-            source.links(all, limit),
-            Objects::nonNull,
-            page ->
-                page.resume().isEmpty()
-                    ? null
-                    : source.links(Spans.between(page.resume(), all.getTo()), limit))
-        .flatMap(page -> page.list().stream());
+  private static @Nullable Span after(ChangePage page, Span span) {
+    return page.resume().isEmpty() ? null : Spans.between(page.resume(), span.getTo());
   }
 
   private EntityChange summed(EntityChange.Builder change) {
     Set<String> arrays = new HashSet<>(Slots.arrays(change.getBefore().getPropsList()));
     arrays.addAll(Slots.arrays(change.getAfter().getPropsList()));
     Tally tally = new Tally(arrays);
-    links(change.getId(), LINKS_PER_READ).forEach(tally::add);
+    for (Span rest = Slots.all(change.getId()); rest != null; ) {
+      ChangePage page = source.links(rest, LINKS_PER_READ);
+      page.list().forEach(tally::add);
+      rest = after(page, rest);
+    }
     tally.counts.values().forEach(change::addArrays);
     return Slots.withRealContent(change.build());
   }

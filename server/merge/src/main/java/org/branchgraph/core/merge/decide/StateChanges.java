@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.Prop;
@@ -43,8 +42,10 @@ final class StateChanges {
     for (EntityChange change : changes.entities()) {
       EntityState before = clarified(change.getBefore(), states.next(), inFirstBase.next());
       EntityState after = change.hasAfter() ? change.getAfter() : null;
-      Stream.ofNullable(Entities.change(change.getId(), change.hasBefore() ? before : null, after))
-          .forEach(entities::add);
+      if (Entities.change(change.getId(), change.hasBefore() ? before : null, after)
+          instanceof EntityChange clear) {
+        entities.add(clear);
+      }
     }
     Iterator<@Nullable ByteString> values =
         standIn.values(Lists.transform(changes.links(), RecordChange::key)).iterator();
