@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.branchgraph.api.Chunks;
-import org.branchgraph.core.graph.Holder;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
@@ -20,6 +19,7 @@ import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Slots;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.StoredBytes;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.view.SpanReader;
@@ -106,7 +106,7 @@ final class FileCheck {
   }
 
   private void check(List<String> ids, Set<String> damaged) {
-    List<@Nullable Holder> holders = holders(ids);
+    List<@Nullable StoredBytes> holders = holders(ids);
     SpanReader links =
         reader(
             Lists.transform(
@@ -121,12 +121,14 @@ final class FileCheck {
               .sorted(Comparator.comparing(Slots::slot))
               .toList());
     }
-    Iterator<@Nullable Holder> chunks =
+    Iterator<@Nullable StoredBytes> chunks =
         holders(slots.stream().flatMap(List::stream).map(Slots::chunk).toList()).iterator();
     for (int i = 0; i < ids.size(); i++) {
       List<Long> sizes = new ArrayList<>();
-      slots.get(i).forEach(_ -> sizes.add(chunks.next() instanceof Holder it ? it.size() : -1L));
-      if (holders.get(i) instanceof Holder holder
+      slots
+          .get(i)
+          .forEach(_ -> sizes.add(chunks.next() instanceof StoredBytes it ? it.size() : -1L));
+      if (holders.get(i) instanceof StoredBytes holder
           && holder.hasStandIn()
           && !isWhole(ids.get(i), holder, slots.get(i), sizes)) {
         damaged.add(ids.get(i));
@@ -135,7 +137,7 @@ final class FileCheck {
   }
 
   private static boolean isWhole(
-      String id, Holder holder, List<ByteString> slots, List<Long> sizes) {
+      String id, StoredBytes holder, List<ByteString> slots, List<Long> sizes) {
     long size = sizes.stream().mapToLong(each -> each).sum();
     if (!Chunks.isChunk(id)) {
       return holder.names(Lists.transform(slots, Slots::chunk))
@@ -164,11 +166,11 @@ final class FileCheck {
     return owners;
   }
 
-  private List<@Nullable Holder> holders(Collection<String> ids) {
-    SpanReader bodies = reader(ids.stream().map(Holder::span).toList());
-    List<@Nullable Holder> holders = new ArrayList<>();
+  private List<@Nullable StoredBytes> holders(Collection<String> ids) {
+    SpanReader bodies = reader(ids.stream().map(StoredBytes::span).toList());
+    List<@Nullable StoredBytes> holders = new ArrayList<>();
     while (bodies.hasNext()) {
-      Holder holder = Holder.of(next(bodies));
+      StoredBytes holder = StoredBytes.of(next(bodies));
       holders.add(holder == null ? null : holder.withoutStore());
     }
     return holders;

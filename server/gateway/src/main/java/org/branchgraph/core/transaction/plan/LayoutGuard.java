@@ -27,7 +27,6 @@ import org.branchgraph.api.ImportMarks;
 import org.branchgraph.api.Link;
 import org.branchgraph.api.Prop;
 import org.branchgraph.api.Slot;
-import org.branchgraph.core.graph.Holder;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Messages;
 import org.branchgraph.core.graph.Page;
@@ -36,6 +35,7 @@ import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Slots;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.StoredBytes;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Failure;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,7 @@ public final class LayoutGuard {
     void judge(T subject, Page before, Page after);
   }
 
-  private record FileChange(@Nullable Holder was, Holder is) {
+  private record FileChange(@Nullable StoredBytes was, StoredBytes is) {
     boolean isNew() {
       return was == null || !was.hasStandIn();
     }
@@ -145,7 +145,7 @@ public final class LayoutGuard {
   public void check(List<WritePlan.Step> steps) {
     forEachEdit(steps, this::note);
     stores.removeIf(id -> rewritten.contains(id) || deleted.contains(id));
-    compare(stores, Holder::span, this::checkStore);
+    compare(stores, StoredBytes::span, this::checkStore);
     if (!unlinked.isEmpty() || !detachedChunks.isEmpty()) {
       checkCuts(steps);
     }
@@ -233,8 +233,8 @@ public final class LayoutGuard {
   }
 
   private void checkStore(String id, Page before, Page after) {
-    Holder was = Holder.of(before);
-    Holder is = Holder.of(after);
+    StoredBytes was = StoredBytes.of(before);
+    StoredBytes is = StoredBytes.of(after);
     if (was == null || is == null || (isImport && was.storeProps().isEmpty())) {
       return;
     }
@@ -344,10 +344,10 @@ public final class LayoutGuard {
     Map<String, FileChange> changes = new LinkedHashMap<>();
     compare(
         files,
-        Holder::span,
+        StoredBytes::span,
         (id, before, after) -> {
-          if (Holder.of(after) instanceof Holder is && is.hasStandIn()) {
-            Holder was = deleted.contains(id) ? null : Holder.of(before);
+          if (StoredBytes.of(after) instanceof StoredBytes is && is.hasStandIn()) {
+            StoredBytes was = deleted.contains(id) ? null : StoredBytes.of(before);
             var change = new FileChange(was == null ? null : was.withoutStore(), is.withoutStore());
             if (!Chunks.isChunk(id)) {
               changes.put(id, change);
@@ -361,7 +361,7 @@ public final class LayoutGuard {
         changes.entrySet(),
         file -> Slots.around(file.getKey(), Chunks.FILE_SLOT),
         (file, before, after) -> {
-          Holder is = file.getValue().is();
+          StoredBytes is = file.getValue().is();
           List<String> chunks = Slots.chunksIn(Chunks.FILE_SLOT, after);
           boolean isSame =
               is.equals(file.getValue().was())
@@ -375,9 +375,9 @@ public final class LayoutGuard {
         });
     compare(
         tops,
-        top -> Holder.span(top.chunk()),
+        top -> StoredBytes.span(top.chunk()),
         (top, _, after) -> {
-          if (Holder.of(after) instanceof Holder chunk && chunk.size() != top.size()) {
+          if (StoredBytes.of(after) instanceof StoredBytes chunk && chunk.size() != top.size()) {
             throw misfit(top.file());
           }
         });

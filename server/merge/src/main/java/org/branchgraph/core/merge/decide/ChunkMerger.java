@@ -21,7 +21,6 @@ import org.branchgraph.api.Prop;
 import org.branchgraph.api.Value;
 import org.branchgraph.core.compare.Difference;
 import org.branchgraph.core.compare.RecordChange;
-import org.branchgraph.core.graph.Holder;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Page;
@@ -31,6 +30,7 @@ import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Slots;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.StoredBytes;
 import org.branchgraph.core.merge.decide.ArrayChoices.Choice;
 import org.branchgraph.core.merge.sides.Bases;
 import org.branchgraph.core.merge.sides.Conflicts;
@@ -170,11 +170,11 @@ final class ChunkMerger {
     if (ours == null || !Slots.hasStandIn(ours)) {
       return;
     }
-    List<Span> spans = List.of(Holder.span(id), Slots.around(id, Chunks.FILE_SLOT));
+    List<Span> spans = List.of(StoredBytes.span(id), Slots.around(id, Chunks.FILE_SLOT));
     List<Page> pages =
         Lists.transform(sides.source().read(spans), each -> Pages.of(each, ByteString.EMPTY));
     List<String> top = Slots.chunksIn(Chunks.FILE_SLOT, pages.getLast());
-    if (Holder.of(pages.getFirst()) instanceof Holder file
+    if (StoredBytes.of(pages.getFirst()) instanceof StoredBytes file
         && !(file.names(top) && top.stream().allMatch(chunk -> mayHaveSize(chunk, file.size())))) {
       throw ChunkArrivals.damaged(id);
     }

@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hidden its props that are {@linkplain Chunks#isHidden hidden}
  */
-public record Holder(Map<String, Value> hidden, ContentRef content) {
+public record StoredBytes(Map<String, Value> hidden, ContentRef content) {
   public static Span span(String id) {
     return Spans.entity(id, Part.HEADER, Part.CONTENT);
   }
 
   /** Takes the live records in its {@link #span}. Null if there is no such entity. */
-  public static @Nullable Holder of(Page body) {
+  public static @Nullable StoredBytes of(Page body) {
     if (!Messages.exists(body)) {
       return null;
     }
@@ -29,7 +29,7 @@ public record Holder(Map<String, Value> hidden, ContentRef content) {
         content = Protos.parse(ContentRef.parser(), record.value());
       }
     }
-    return new Holder(
+    return new StoredBytes(
         Map.copyOf(Maps.filterKeys(Records.byName(Records.props(body)), Chunks::isHidden)),
         content);
   }
@@ -53,8 +53,8 @@ public record Holder(Map<String, Value> hidden, ContentRef content) {
   }
 
   /** A store's metadata may be large. */
-  public Holder withoutStore() {
-    return new Holder(
+  public StoredBytes withoutStore() {
+    return new StoredBytes(
         Map.copyOf(Maps.filterKeys(hidden, name -> !Chunks.describesStore(name))), content);
   }
 
