@@ -34,4 +34,4 @@ One case can be proved, and is not built. If B's empty process has held its addr
 
 ## How it was checked
 
-`RollbackModelTest` makes forks, rebases, tags, splits, moves, revocations and commits, loses or rolls back two machines, boots others, and does what `status` asks. It has no loads, and never hits all disks of a group.
+`RollbackModelTest` makes forks, rebases, tags, splits, moves, revocations and commits, loses or rolls back two machines, boots others, and does what `status` asks. At first it chose its victims evenly, and passed its 8 seeds on the old code too. It now mostly hits one group. It has no loads, and never hits all disks of a group.

@@ -2,9 +2,11 @@ package org.branchgraph.sim.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.LostNodeReply;
+import org.branchgraph.api.Revival;
 import org.branchgraph.core.catalog.CatalogScalar;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.RevivalLog;
@@ -85,6 +87,29 @@ class OldShardTest {
 
           cluster.acceptAllBranches();
           assertThat(Checks.entities(cluster.client().branch("main"))).isEqualTo(31);
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a snapshot that skips a split erases the child's old records without asking",
+      failsWith = "no replica with its data")
+  void aReplicaThatMissedASplitKeepsTheLastRecordsOfAChildThatIsLost() {
+    Seeds.run(
+        1,
+        world -> {
+          SimCluster cluster = staged(world, MAIN);
+          List<SimNode> lost = cluster.nodes().subList(3, 5);
+          cluster.node(2).crash();
+          Rollbacks.split(cluster, MAIN);
+          Rollbacks.place(cluster, MAIN, 0, 2, 4);
+          lost.forEach(SimNode::crash);
+          cluster.node(2).start();
+          world.sleep(30_000);
+
+          assertThat(Admin.at(cluster).plan(lost).getRevivalsList())
+              .extracting(Revival::getObstacle)
+              .containsOnly("");
         });
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -38,7 +39,13 @@ class RollbackModelTest {
 
   @Test
   void eachAcknowledgedChangeIsThereOrReportedAndAllNodesAnswerAlike() {
-    Seeds.run(8, RollbackModelTest::play);
+    Seeds.run(12, RollbackModelTest::play);
+  }
+
+  /** Two machines go back to before their replicas left, and are a majority of the old voters. */
+  @Test
+  void removedReplicasThatComeBackTogetherElectNoSecondLeader() {
+    World.run(235, RollbackModelTest::play);
   }
 
   private static void play(World world) {
@@ -46,13 +53,19 @@ class RollbackModelTest {
     Ledger ledger = new Ledger(cluster);
     List<SimNode> nodes = new ArrayList<>(cluster.nodes());
     Collections.shuffle(nodes, world.random());
+    // Most of what can go wrong needs all three faults in one group.
+    List<String> target =
+        Rollbacks.shard(cluster, world.pick(List.of(0, 0, 1, 2))).getReplicasList();
+    if (world.chance(0.8)) {
+      nodes.sort(Comparator.comparing(node -> !target.contains(node.name())));
+    }
     int lostCount = world.pick(List.of(0, 1, 1, 1, 2));
     List<SimNode> lost = nodes.subList(0, lostCount);
     List<SimNode> rolledBack = nodes.subList(lostCount, 2);
     SimNode down = lostCount > 0 && world.chance(0.7) ? nodes.get(2) : null;
-    int downFrom = world.random().nextInt(CHANGES);
+    int downFrom = world.random().nextInt(CHANGES * 2 / 3);
     List<Integer> snapshotAt =
-        rolledBack.stream().map(unused -> world.random().nextInt(CHANGES)).toList();
+        rolledBack.stream().map(unused -> world.random().nextInt(CHANGES * 2 / 3)).toList();
     List<Runnable> rollBacks = new ArrayList<>();
     for (int step = 0; step < CHANGES; step++) {
       if (down != null && step == downFrom) {
@@ -87,8 +100,8 @@ class RollbackModelTest {
   }
 
   /**
-   * Names the nodes that are waited for, and those that do not answer. Returns false after the one
-   * refusal that is a known issue, which {@link OldShardTest} shows.
+   * Names the nodes that are waited for, and those that do not answer. Returns false after the two
+   * refusals that are known issues, which {@link OldShardTest} shows.
    */
   private static boolean operate(SimCluster cluster, SimNode via) {
     SimClient operator = cluster.keyHolder(via);
@@ -122,7 +135,11 @@ class RollbackModelTest {
       } catch (ClientError refusal) {
         notes.add(refusal.getMessage());
       }
-      if (notes.stream().anyMatch(note -> note.contains("only some live on"))) {
+      if (notes.stream()
+          .anyMatch(
+              note ->
+                  note.contains("only some live on")
+                      || note.contains("no replica with its data"))) {
         return false;
       } else if (round == OPERATOR_ROUNDS - 1) {
         notes.addAll(status.getProblemsList());

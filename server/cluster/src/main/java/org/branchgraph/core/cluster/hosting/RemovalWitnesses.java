@@ -31,12 +31,23 @@ final class RemovalWitnesses {
   /** After a move, the others may take a moment to apply what this replica has. */
   private static final long USUAL_MILLIS_MAX = 3000;
 
+  enum Verdict {
+    /** No other replica is known to have its data. */
+    UNKNOWN,
+
+    /** The group has gone on without it. */
+    LEFT,
+
+    /** So has one group, but it is in the quorum of a second, which old disks have brought back. */
+    RIVAL
+  }
+
   /** The questions about one replica. */
   private static final class Case {
     final Member member;
     final Deadline usualUntil;
     Promise<Done> asking = Promise.of(Done.DONE);
-    boolean confirmed;
+    Verdict verdict = Verdict.UNKNOWN;
 
     Case(Member member, Deadline usualUntil) {
       this.member = member;
@@ -66,44 +77,46 @@ final class RemovalWitnesses {
         .removeIf(each -> !Objects.equals(each.getValue().member, members.get(each.getKey())));
   }
 
-  /** Does not wait, as that would hold up all replicas. If it is false, news will follow. */
-  boolean isConfirmed(Tenancy tenancy, List<String> listedHosts) {
+  /** Does not wait, as that would hold up all replicas. While it is unknown, news will follow. */
+  Verdict verdictOn(Tenancy tenancy, List<String> listedHosts) {
     Case open =
         cases.computeIfAbsent(
             tenancy.getGroup(),
             unused -> new Case(tenancy.getMember(), lane.deadline(USUAL_MILLIS_MAX)));
-    if (!open.confirmed && open.asking.isDone()) {
+    if (open.verdict == Verdict.UNKNOWN && open.asking.isDone()) {
       open.asking =
           lane.start(
               () -> {
-                open.confirmed = hasLeft(tenancy, listedHosts);
-                if (!open.confirmed) {
+                open.verdict = inquire(tenancy, listedHosts);
+                if (open.verdict == Verdict.UNKNOWN) {
                   lane.sleep(PAUSE_MILLIS);
                 }
               });
       open.asking.onDone(unused -> onNews.run());
     }
-    return open.confirmed;
+    return open.verdict;
   }
 
   /** The groups whose replicas are kept here against the catalog's word. */
   List<Integer> unconfirmed() {
     return cases.entrySet().stream()
-        .filter(each -> !each.getValue().confirmed && each.getValue().usualUntil.passed())
+        .filter(
+            each ->
+                each.getValue().verdict == Verdict.UNKNOWN && each.getValue().usualUntil.passed())
         .map(Map.Entry::getKey)
         .toList();
   }
 
-  private boolean hasLeft(Tenancy tenancy, List<String> listedHosts) {
+  private Verdict inquire(Tenancy tenancy, List<String> listedHosts) {
     int group = tenancy.getGroup();
     Promise<NodeInventory> here = ask(rpc.self(), group);
     if (here.settle() != null) {
-      return false;
+      return Verdict.UNKNOWN;
     }
     ReplicaInventory own =
         replicaIn(here, group).findAny().orElse(ReplicaInventory.getDefaultInstance());
     if (own.getAppliedIndex() == 0 && !store.hasDamageMark(group)) {
-      return true;
+      return Verdict.LEFT;
     }
     List<Promise<NodeInventory>> answers =
         Stream.concat(listedHosts.stream(), own.getVotersList().stream().map(Member::getNode))
@@ -117,8 +130,10 @@ final class RemovalWitnesses {
             .flatMap(answer -> replicaIn(answer, group))
             .toList();
     Member self = tenancy.getMember();
-    return others.stream().anyMatch(other -> !counts(other, self) && isAsFar(other, own))
-        && !isStillInQuorum(self, own, others);
+    if (others.stream().noneMatch(other -> !counts(other, self) && isAsFar(other, own))) {
+      return Verdict.UNKNOWN;
+    }
+    return isStillInQuorum(self, own, others) ? Verdict.RIVAL : Verdict.LEFT;
   }
 
   private static boolean counts(ReplicaInventory replica, Member member) {
@@ -131,7 +146,6 @@ final class RemovalWitnesses {
             && other.getAppliedIndex() >= own.getAppliedIndex());
   }
 
-  /** Then the listed members are a second group, which old disks have brought back. */
   private static boolean isStillInQuorum(
       Member self, ReplicaInventory own, List<ReplicaInventory> others) {
     List<Member> loyal =

@@ -11,6 +11,7 @@ import org.branchgraph.core.cluster.GroupChanges;
 import org.branchgraph.core.cluster.NodeParts;
 import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.cluster.Tenancy;
+import org.branchgraph.core.cluster.hosting.RemovalWitnesses.Verdict;
 import org.branchgraph.core.cluster.recovery.SetAside;
 import org.branchgraph.core.cluster.recovery.SetAside.History;
 import org.branchgraph.core.log.Member;
@@ -65,13 +66,18 @@ final class ReplicaRemoval {
   void dismiss(CatalogView view, List<Tenancy> unwanted) {
     List<Tenancy> waiting = new ArrayList<>();
     List<Tenancy> dropped = new ArrayList<>();
+    List<Tenancy> rivals = new ArrayList<>();
     boolean urgent = false;
     witnesses.retain(unwanted);
     for (Tenancy tenancy : unwanted) {
       Shard row = PlacedGroups.get(view, tenancy.getGroup());
       List<Member> silent = farewells.silentVoters(tenancy.getGroup());
-      if (row != null && !witnesses.isConfirmed(tenancy, GroupChanges.hosts(view, row))) {
+      Verdict verdict =
+          row == null ? Verdict.LEFT : witnesses.verdictOn(tenancy, GroupChanges.hosts(view, row));
+      if (verdict == Verdict.UNKNOWN) {
         continue;
+      } else if (verdict == Verdict.RIVAL) {
+        rivals.add(tenancy);
       } else if (silent == null) {
         waiting.add(tenancy);
       } else if (row == null && holdsRecords(tenancy)) {
@@ -88,12 +94,16 @@ final class ReplicaRemoval {
       }
     }
     if (urgent) {
-      keep("replaced while this node was away, and a former peer is silent", waiting);
-      waiting.forEach(this::destroy);
+      keepAndDestroy("replaced while this node was away, and a former peer is silent", waiting);
     }
-    if (!dropped.isEmpty()) {
-      keep("dropped as empty, but have records here", dropped);
-      dropped.forEach(this::destroy);
+    keepAndDestroy("dropped as empty, but have records here", dropped);
+    keepAndDestroy("in another group than the one that the catalog lists", rivals);
+  }
+
+  private void keepAndDestroy(String why, List<Tenancy> replicas) {
+    if (!replicas.isEmpty()) {
+      keep(why, replicas);
+      replicas.forEach(this::destroy);
     }
   }
 
