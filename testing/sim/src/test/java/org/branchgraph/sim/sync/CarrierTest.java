@@ -1,5 +1,8 @@
 package org.branchgraph.sim.sync;
 
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
+import java.util.function.Function;
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
@@ -276,6 +279,49 @@ class CarrierTest {
           assertThat(command.cuts).isZero();
           pair.assertMirrored(FORKS.toArray(String[]::new));
         });
+  }
+
+  @Test
+  void norIfTheyShareNodesWithShardsThatHaveOne() {
+    Pair.play(
+        2,
+        SimSpec.of(5).withShards(1, 20).withRules(rules -> rules.setBalance(false)),
+        pair -> {
+          List<String> forks = IntStream.range(0, 60).mapToObj(i -> "fork-" + i).toList();
+          pair.source.branch("main").forkMany(forks, 0);
+          pair.sync(0, "*");
+          forks.forEach(fork -> pair.source.populate(fork, fork + "/", 1));
+          CatalogView catalog = catalogOf(pair.target.cluster.node(0));
+          Function<String, Shard> shardOf =
+              name -> catalog.shardsOf(catalog.branchNamed("origin/" + name).getId()).getFirst();
+          List<Shard> needed =
+              List.of(shardOf.apply("main"), catalog.get(CatalogTable.CATALOG_GROUP, "0"));
+          List<Shard> ofForks = forks.stream().map(shardOf).toList();
+          List<SimNode> nodes = pair.target.cluster.nodes();
+          Set<String> down =
+              Sets.combinations(nodes.stream().map(SimNode::address).collect(toImmutableSet()), 2)
+                  .stream()
+                  .filter(two -> countOn(two, needed) == 0)
+                  .max(Comparator.comparingLong(two -> countOn(two, ofForks)))
+                  .orElseThrow();
+          long struck = countOn(down, ofForks);
+          assertThat(struck).isPositive();
+          nodes.stream().filter(node -> down.contains(node.address())).forEach(SimNode::crash);
+          AtomicLong records = new AtomicLong();
+
+          var sync =
+              pair.world.start(
+                  () -> new Command(pair, 0).sync(10, sofar -> records.set(sofar.records())));
+          pair.world.sleep(20_000);
+
+          assertThat(records).hasValue((forks.size() - struck) * 3);
+          nodes.forEach(SimNode::start);
+          sync.await();
+        });
+  }
+
+  private static long countOn(Set<String> nodes, List<Shard> shards) {
+    return shards.stream().filter(shard -> nodesOf(shard).containsAll(nodes)).count();
   }
 
   @Test
