@@ -70,13 +70,13 @@ public final class Fallbacks {
   private final Router router;
   private final Catalog catalog;
   private final Clock clock;
-  private final Detours detours;
+  private final LeaderProbes leaderProbes;
   private final Map<Integer, Promise<Poll>> recentPolls = new LinkedHashMap<>();
   private final Map<Integer, Promise<Integer>> laggards = new LinkedHashMap<>();
 
   public Fallbacks(Rpc rpc, Router router, Catalog catalog, Clock clock) {
     this.clock = clock;
-    detours = new Detours(router);
+    leaderProbes = new LeaderProbes(router);
     this.rpc = rpc;
     this.router = router;
     this.catalog = catalog;
@@ -239,7 +239,7 @@ public final class Fallbacks {
             .filter(this::lacksMajority)
             .map(Shard::getId)
             .toList();
-    return !detours.leadToAll(suspects, deadline);
+    return !leaderProbes.reachAll(suspects, deadline);
   }
 
   private boolean lacksMajority(Shard shard) {

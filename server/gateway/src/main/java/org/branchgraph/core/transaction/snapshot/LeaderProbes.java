@@ -12,7 +12,7 @@ import org.branchgraph.core.shard.route.Router;
 /**
  * Tells whether shards whose majority this node cannot dial have a leader by way of other nodes.
  */
-final class Detours {
+final class LeaderProbes {
   /** A call takes about a second to find a way round a cut. */
   private static final long PROBE_MILLIS = 1500;
 
@@ -23,12 +23,12 @@ final class Detours {
   private final Map<Integer, Promise<Boolean>> probes = new HashMap<>();
   private final Map<Integer, Promise<Boolean>> ended = new HashMap<>();
 
-  Detours(Router router) {
+  LeaderProbes(Router router) {
     this.router = router;
   }
 
   /** Only the first to ask wait for a probe. The others go by the last that has ended. */
-  boolean leadToAll(List<Integer> shards, Deadline deadline) {
+  boolean reachAll(List<Integer> shards, Deadline deadline) {
     List<Promise<Boolean>> answers =
         shards.stream().map(shard -> ended.getOrDefault(shard, probe(shard))).toList();
     Deadline patience = deadline.halfWithin(PROBE_MILLIS);
