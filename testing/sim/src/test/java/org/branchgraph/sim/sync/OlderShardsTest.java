@@ -76,7 +76,9 @@ class OlderShardsTest {
           site.populate("wet", "weir", 1);
           putBackAround(site, () -> {});
 
-          assertThat(KeptStampTest.keptStamp(site, "wet")).isZero();
+          long kept = KeptStampTest.keptStamp(site, "wet");
+          assertThat(new Names(site).graphAt("wet", kept).entities())
+              .containsOnlyKeys("root", "dam0");
           Admin.at(site.cluster).accept("*");
           assertThat(site.graph("wet").entities()).containsKeys("dam0", "news0", "weir0");
         });
