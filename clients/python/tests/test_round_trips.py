@@ -77,8 +77,9 @@ def test_an_export_that_was_sorted_changes_nothing(
         assert target.digest().digest == digest
 
 
+@pytest.mark.parametrize("lacking", [[], ["~cells"]], ids=["present", "release-0.6.0"])
 def test_the_cells_of_an_export_decide(
-    cluster: Cluster, db: Database, branch: Branch, tmp_path: Path
+    cluster: Cluster, db: Database, branch: Branch, tmp_path: Path, lacking: list[str]
 ) -> None:
     with branch.transaction() as tx:
         for id, flow in {"x": 2.5, "y": -9999, "z": 4}.items():
@@ -86,7 +87,10 @@ def test_the_cells_of_an_export_decide(
     export(cluster, branch, tmp_path)
     frame = pd.read_parquet(tmp_path / "entities.parquet").query("type == 'Gauge'")
     frame = frame.assign(flow=frame["flow"].where(frame["flow"] > 0), draft=None)
-    frame.rename(columns={"km": "length"}).to_parquet(tmp_path / "edited.parquet", index=False)
+    # Only `~cells` tells a column that is gone from a prop that never had one.
+    km = "km" if lacking else "length"
+    frame = frame.drop(columns=lacking).rename(columns={"km": km})
+    frame.to_parquet(tmp_path / "edited.parquet", index=False)
 
     def imported(target: Branch, *options: str) -> list[dict[str, Any]]:
         edited = str(tmp_path / "edited.parquet")
@@ -94,12 +98,10 @@ def test_the_cells_of_an_export_decide(
         return [dict(each.props) for each in target.run(lambda tx: tx.get_many(["y", "z"])) if each]
 
     fresh = imported(db.branch("main").fork(uuid.uuid4().hex))
-    assert fresh == [{"length": -9999}, {"flow": 4, "length": 4}]
+    assert fresh == [{km: -9999}, {"flow": 4, km: 4}]
     assert type(fresh[1]["flow"]) is int
-    assert [sorted(each) for each in imported(branch, "--replace")] == [
-        ["km", "length"],
-        ["flow", "km", "length"],
-    ]
+    replaced = [set(each) for each in imported(branch, "--replace")]
+    assert replaced == [{"km", km}, {"flow", "km", km}]
 
 
 def test_all_parts_of_an_export_share_a_schema(
@@ -173,16 +175,26 @@ def test_a_query_may_have_a_column_branch(db: Database, branch: Branch) -> None:
     assert frame.to_dicts() == [{"branch": branch.name, "branch_1": "north"}]
 
 
-@pytest.mark.parametrize("writer", ["set", "put", "import"])
+_ONLY_DIFFERENCES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an import with links writes only what differs"
+)
+
+
+@pytest.mark.parametrize(
+    "writer", ["set", "put", "import", pytest.param("import with links", marks=_ONLY_DIFFERENCES)]
+)
 def test_a_result_that_equals_the_inherited_value_is_the_forks_own(
     cluster: Cluster, db: Database, branch: Branch, tmp_path: Path, writer: str
 ) -> None:
     branch.write_frame(pd.DataFrame({"peak": 0.0, "km": 1}, ["river", "wadi"]), type="Reach")
     fork = branch.fork(uuid.uuid4().hex)
     peaks = {"river": 2.5, "wadi": 0.0}
-    if writer == "import":
+    if writer.startswith("import"):
         pd.Series(peaks, name="peak").to_csv(tmp_path / "peaks.csv", index_label="id")
         command = ["import", "--branch", fork.name, f"--entities={tmp_path}/peaks.csv"]
+        if writer != "import":
+            (tmp_path / "links.csv").write_text("source,target\nwadi,river\n")
+            command.append(f"--links={tmp_path}/links.csv")
         cluster.ask(*command, "--no-attach")
         commits = len(list(fork.log()))
         cluster.ask(*command, "--no-attach")

@@ -8,4 +8,4 @@
 
 **Cost.** Such files are decoded twice. In a heap of 512 MiB that begins at 342 columns, and in any heap at 1,025. One page of every column is still held at once.
 
-**Test.** `ExportedParquetTest.soDoWideOnes` checks the values. The heap was checked with the real command, in 512 MiB.
+**Test.** `ExportedParquetTest.soDoWideOnes` checks the values. `ParquetTest.aFileWithManyColumnsTakesLittleHeap` reads an export of 1,000 props in 256 MiB.

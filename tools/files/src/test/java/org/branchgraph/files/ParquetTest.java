@@ -3,6 +3,7 @@ package org.branchgraph.files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.SchemaNode;
 import java.io.IOException;
@@ -11,11 +12,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.branchgraph.client.Entity;
+import org.branchgraph.files.export.JsonLinesWriter;
 import org.branchgraph.files.read.InputFile;
 import org.branchgraph.files.read.SmallerGroups;
 import org.junit.jupiter.api.Test;
@@ -234,6 +239,20 @@ class ParquetTest {
   }
 
   @Test
+  void aFileWithManyColumnsTakesLittleHeap() throws IOException {
+    Path file = dir.resolve("days.parquet");
+    Map<String, Object> days = new HashMap<>();
+    IntStream.range(0, 1000).forEach(day -> days.put("day" + day, day / 2.0));
+    try (var export = new JsonLinesWriter(file)) {
+      for (int i = 0; i < 600; i++) {
+        export.write(new Entity("g" + i, "Gauge", days, ByteString.EMPTY, true));
+      }
+      export.publish();
+    }
+    assertThat(readInSmallHeap(file, "")).contains("600 rows");
+  }
+
+  @Test
   void soMayARowGroup() throws IOException {
     assertThat(readInSmallHeap("geometries", "")).as("the one row group").contains("30000 rows");
   }
@@ -291,6 +310,10 @@ class ParquetTest {
   }
 
   private List<String> readInSmallHeap(String fixture, String ignored) throws IOException {
+    return readInSmallHeap(copy(fixture, fixture), ignored);
+  }
+
+  private static List<String> readInSmallHeap(Path file, String ignored) throws IOException {
     Process reader =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -299,7 +322,7 @@ class ParquetTest {
                 "-cp",
                 System.getProperty("java.class.path"),
                 RowCounter.class.getName(),
-                copy(fixture, fixture).toString(),
+                file.toString(),
                 ignored)
             .redirectErrorStream(true)
             .start();

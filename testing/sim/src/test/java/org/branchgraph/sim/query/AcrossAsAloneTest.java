@@ -1,6 +1,7 @@
 package org.branchgraph.sim.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.branchgraph.sim.query.AcrossTest.pages;
 import static org.branchgraph.sim.query.AcrossTest.rows;
 
@@ -8,14 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.branchgraph.api.Begin;
-import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Query;
 import org.branchgraph.api.QueryPage;
 import org.branchgraph.api.Request;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimSpec;
-import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.Props;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
@@ -79,16 +78,18 @@ class AcrossAsAloneTest {
           SimBranch cutOff = cluster.client(cluster.node(2)).branch(main);
           main.write(tx -> tx.create("x", "Reach", Map.of("peak", 1)));
           world.sleep(3000);
+          // Or the node would refuse for not knowing the time.
+          cutOff.weak().get("x");
           cluster.isolate(List.of(cluster.node(2)));
           world.sleep(10_000);
           Query.Builder peak = across("MATCH (r:Reach) RETURN max(r.peak)", List.of(main));
 
           SimTransaction choosy = cutOff.begin(Begin.newBuilder().setFreshOnly(true));
-          assertThat(ClientError.codeOf(() -> pages(choosy, peak.clone())))
-              .isEqualTo(ErrorCode.UNAVAILABLE);
+          assertThatThrownBy(() -> pages(choosy, peak.clone()))
+              .hasMessageContaining("cut off from every replica");
           SimTransaction stale = cutOff.weak();
           assertThat(rows(pages(stale, peak.clone()))).containsExactly(List.of(1L));
-          assertThat(stale.snapshotAgeMillis()).isGreaterThan(5000);
+          assertThat(stale.snapshotAgeMillis()).isBetween(5000L, 60_000L);
         });
   }
 

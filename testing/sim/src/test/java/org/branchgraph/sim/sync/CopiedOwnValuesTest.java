@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UInt32Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,10 +12,12 @@ import java.util.stream.IntStream;
 import org.branchgraph.api.CellBatch;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Manifest;
+import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.PropScan;
 import org.branchgraph.api.Query;
 import org.branchgraph.api.QueryPage;
 import org.branchgraph.api.Request;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
@@ -92,6 +95,32 @@ class CopiedOwnValuesTest {
           pair.target.branch("local").write(tx -> tx.set("r1", Map.of("p", 1)));
           assertThat(own(pair.target, "local")).hasSize(1);
           assertThat(own(pair.target.restoredAs("heir"), "local")).hasSize(1);
+        });
+  }
+
+  @Test
+  void aBranchThatWasRebasedBeforeTheUpgradeRefusesForGood() {
+    Pair.play(
+        1,
+        pair -> {
+          Site site = pair.source;
+          site.populate("main", "r", 2);
+          site.branch("main").fork("wet").write(tx -> tx.set("r1", Map.of("p", 1)));
+          site.changeCatalog(
+              update ->
+                  update.put(ClusterVersion.TABLE, "", UInt32Value.of(ClusterVersion.SINCE_0_6_0)));
+          Runnable rebase =
+              () -> {
+                site.branch("main").write(tx -> tx.add("r1", Map.of("q", 1)));
+                new Commits(site).rebase("wet", MergeRequest.Side.NEITHER);
+              };
+          rebase.run();
+          site.finishUpgrade();
+          rebase.run();
+
+          assertThatThrownBy(() -> own(site, "wet")).hasMessageContaining("before 0.7.0");
+          site.branch("wet").fork("again").write(tx -> tx.set("r1", Map.of("p", 1)));
+          assertThat(own(site, "again")).hasSize(1);
         });
   }
 
