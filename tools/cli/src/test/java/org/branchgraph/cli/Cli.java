@@ -22,7 +22,7 @@ record Cli(int exitCode, String out, String err) {
   /** Runs a command that must succeed, with {@code --json}, and returns its document. */
   static JsonNode json(Object... arguments) {
     Cli run = run(Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray());
-    assertThat(run.exitCode()).as(run.err()).isZero();
+    assertThat(run.exitCode()).as(run.err() + run.out()).isZero();
     return run.document();
   }
 
