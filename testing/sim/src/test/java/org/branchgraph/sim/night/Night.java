@@ -82,6 +82,11 @@ final class Night {
     Seeds.run(seeds, staged(title, shape, script));
   }
 
+  /** See {@link Seeds#runUntilOneFails}. */
+  static void playUntilOneFails(String title, Shape shape, int seedsMax, Consumer<Night> script) {
+    Seeds.runUntilOneFails(seedsMax, staged(title, shape, script));
+  }
+
   private static Consumer<World> staged(String title, Shape shape, Consumer<Night> script) {
     return world -> {
       Night night = new Night(world, shape);

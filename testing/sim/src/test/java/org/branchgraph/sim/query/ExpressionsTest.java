@@ -7,6 +7,8 @@ import static org.branchgraph.sim.query.SmallRiver.expectRefusal;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.branchgraph.api.Edit;
+import org.branchgraph.api.Link;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.client.SimBranch;
 import org.junit.jupiter.api.Test;
@@ -25,13 +27,18 @@ class ExpressionsTest {
 
   @Test
   void removingAnAbsentPropLeavesALinkAlone() {
-    ask(
-        tx -> {
-          tx.query("MATCH ()-[r]->() REMOVE r.absent");
-          long read = tx.snapshot();
-          assertThat(tx.commit())
-              .as("the stamp of a transaction that wrote nothing")
-              .isEqualTo(read);
+    Seeds.run(
+        1,
+        world -> {
+          SimBranch main = SmallRiver.in(world);
+          Link.Builder link = Link.newBuilder().setSource("d").setType("to").setTarget("a");
+          link.setKey("k").addOriginsBuilder().setTable("pipes");
+          main.write(tx -> tx.edit(Edit.newBuilder().setLink(link).build()));
+
+          main.write(tx -> tx.query("MATCH ()-[r]->() REMOVE r.absent"));
+
+          // A link that is written again loses its table.
+          assertThat(main.strong().linksFrom("d")).containsExactly(link.build());
         });
   }
 

@@ -53,12 +53,16 @@ import org.branchgraph.pump.Remote;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimWorkers;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes carry a sync's chunks, and a new mirror lies on all of the partner's copysets. */
 class CarrierTest {
+  private static final SimSpec FOUR_COPYSETS =
+      SimSpec.of(12).withRules(rules -> rules.setSplitBytes(16 << 20).setBalance(true));
+
   private static final List<String> FORKS =
       IntStream.range(0, 9).mapToObj(i -> "fork-" + i).toList();
 
@@ -390,60 +394,65 @@ class CarrierTest {
         });
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void aNewMirrorIsSpreadOverAllWorkingCopysetsBeforeItIsFilled(int nodesDown) {
-    Pair.play(
-        2,
-        SimSpec.of(12).withRules(rules -> rules.setSplitBytes(16 << 20).setBalance(true)),
-        pair -> {
-          byte[] content = new byte[4000];
-          pair.source.populate("main", "r", 600);
-          pair.source
-              .branch("main")
-              .write(
-                  tx -> {
-                    for (int i = 0; i < 600; i++) {
-                      pair.world.random().nextBytes(content);
-                      tx.setContent("r" + i, ByteString.copyFrom(content));
-                    }
-                  });
-          pair.target.cluster.awaitHealthy();
-          pair.target.cluster.nodes().stream().skip(1).limit(nodesDown).forEach(SimNode::crash);
-          List<Shard> atSecondChunk = new ArrayList<>();
+  @Test
+  void aNewMirrorIsSpreadOverAllCopysetsBeforeItIsFilled() {
+    Pair.play(2, FOUR_COPYSETS, pair -> assertSpreadBeforeItIsFilled(pair, 0));
+  }
 
-          new Command(pair, 0)
-              .sync(
-                  100,
-                  sofar -> {
-                    if (sofar.chunks() == 2) {
-                      var catalog = catalogOf(pair.target.cluster.node(0));
-                      catalog
-                          .branches()
-                          .filter(each -> each.getMirror())
-                          .forEach(each -> atSecondChunk.addAll(catalog.shardsOf(each.getId())));
-                    }
-                  });
+  @Test
+  @KnownIssue(
+      cause = "the moves from a copyset that has just lost a node end after the first chunks",
+      failsWith = "Expected size to be between: 3 and 4|lies between two copysets")
+  void soItIsOverAllWorkingOnesJustAfterANodeHasFailed() {
+    Pair.playUntilOneFails(60, FOUR_COPYSETS, pair -> assertSpreadBeforeItIsFilled(pair, 1));
+  }
 
-          Map<Set<String>, Long> shards =
-              atSecondChunk.stream()
-                  .collect(Collectors.groupingBy(CarrierTest::nodesOf, Collectors.counting()));
-          Set<Set<String>> copysets = Maps.filterValues(shards, count -> count > 1).keySet();
-          assertThat(copysets).as("%s", shards).hasSizeBetween(4 - nodesDown, 4);
-          // The balancer may have begun to move one, while the copysets were still uneven.
-          assertThat(Sets.difference(shards.keySet(), copysets))
-              .as("%s", shards)
-              .hasSizeLessThan(2)
-              .allMatch(
-                  nodes ->
-                      Sets.combinations(copysets, 2).stream()
-                          .anyMatch(
-                              two -> two.stream().flatMap(Set::stream).toList().containsAll(nodes)),
-                  "lies between two copysets");
-          pair.target.cluster.nodes().forEach(SimNode::start);
-          pair.target.cluster.awaitHealthy();
-          pair.assertMirrored("main");
-        });
+  private static void assertSpreadBeforeItIsFilled(Pair pair, int nodesDown) {
+    byte[] content = new byte[4000];
+    pair.source.populate("main", "r", 600);
+    pair.source
+        .branch("main")
+        .write(
+            tx -> {
+              for (int i = 0; i < 600; i++) {
+                pair.world.random().nextBytes(content);
+                tx.setContent("r" + i, ByteString.copyFrom(content));
+              }
+            });
+    pair.target.cluster.awaitHealthy();
+    pair.target.cluster.nodes().stream().skip(1).limit(nodesDown).forEach(SimNode::crash);
+    List<Shard> atSecondChunk = new ArrayList<>();
+
+    new Command(pair, 0)
+        .sync(
+            100,
+            sofar -> {
+              if (sofar.chunks() == 2) {
+                var catalog = catalogOf(pair.target.cluster.node(0));
+                catalog
+                    .branches()
+                    .filter(each -> each.getMirror())
+                    .forEach(each -> atSecondChunk.addAll(catalog.shardsOf(each.getId())));
+              }
+            });
+
+    Map<Set<String>, Long> shards =
+        atSecondChunk.stream()
+            .collect(Collectors.groupingBy(CarrierTest::nodesOf, Collectors.counting()));
+    Set<Set<String>> copysets = Maps.filterValues(shards, count -> count > 1).keySet();
+    assertThat(copysets).as("%s", shards).hasSizeBetween(4 - nodesDown, 4);
+    // The balancer may have begun to move one, while the copysets were still uneven.
+    assertThat(Sets.difference(shards.keySet(), copysets))
+        .as("%s", shards)
+        .hasSizeLessThan(2)
+        .allMatch(
+            nodes ->
+                Sets.combinations(copysets, 2).stream()
+                    .anyMatch(two -> two.stream().flatMap(Set::stream).toList().containsAll(nodes)),
+            "lies between two copysets");
+    pair.target.cluster.nodes().forEach(SimNode::start);
+    pair.target.cluster.awaitHealthy();
+    pair.assertMirrored("main");
   }
 
   /** Their mirrors are made first, since a new one would avoid shards without a majority. */

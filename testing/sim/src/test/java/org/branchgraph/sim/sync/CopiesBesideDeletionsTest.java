@@ -1,7 +1,5 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.sim.SimSpec;
-import org.branchgraph.sim.Seeds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +14,8 @@ import org.branchgraph.api.SyncSourceGrpc;
 import org.branchgraph.pump.Mirroring;
 import org.branchgraph.pump.Partner;
 import org.branchgraph.pump.Pump;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
@@ -23,7 +23,9 @@ import org.junit.jupiter.api.Test;
 /** Backups, restores and syncs meet branches that go away, or are in the way. */
 class CopiesBesideDeletionsTest {
   @Test
-  @KnownIssue(cause = "a purge ignores a backup's pins", failsWith = "the backup's error.*(EXPIRED|NOT_FOUND)")
+  @KnownIssue(
+      cause = "a purge ignores a backup's pins",
+      failsWith = "the backup's error.*(EXPIRED|NOT_FOUND)")
   void aBackupOutlastsThePurgeOfOneFork() {
     Seeds.run(
         1,

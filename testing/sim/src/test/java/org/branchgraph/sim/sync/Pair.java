@@ -48,6 +48,11 @@ final class Pair {
     Seeds.run(seeds, world -> script.accept(new Pair(world, spec)));
   }
 
+  /** See {@link Seeds#runUntilOneFails}. */
+  static void playUntilOneFails(int seedsMax, SimSpec spec, Consumer<Pair> script) {
+    Seeds.runUntilOneFails(seedsMax, world -> script.accept(new Pair(world, spec)));
+  }
+
   Moved sync(int chunkSize, String... branches) {
     return pump.sync(target.client.remote(), "", List.of(branches), chunkSize, moved -> {}).moved();
   }
