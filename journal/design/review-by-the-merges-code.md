@@ -13,7 +13,7 @@
 | Find what comes back on each page, by walking links backwards | No state, but every page must scan the target's changes, and may walk a whole collected basin again |
 | **`SourceChanges`, and the client walks** | Built. A page names the collected entities that its changes lead to. The client asks for each once, and those pages name more |
 
-`Comparison` opens the sides for both. `Review` takes a page of `SourceChanges`, starts from the target's value where the bases differ, adds what `Repeats` would carry, and leaves out what `Standing` says nobody would see.
+`OpenSides` opens the sides for both. `Review` takes a page of `SourceChanges`, starts from the target's value where the bases differ, adds what `Repeats` would carry, and leaves out what `Standing` says nobody would see.
 `ReturningEntities` is the one part that restates a step of the merge, `Resurrection`, because that works on a finished outcome. The twins hold the two together.
 
 The call is still `Diff`, with the target in a new field. So its leases, gate and paging are unchanged, and a node of 0.6.0 gives its old answer instead of an error. The field counts only once all nodes are upgraded, since an old node would answer a request for returning entities with all changes again.

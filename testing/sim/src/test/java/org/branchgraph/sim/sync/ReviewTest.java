@@ -1,5 +1,6 @@
 package org.branchgraph.sim.sync;
 
+import org.branchgraph.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.sync.Colleagues.ADMIN;
 
@@ -298,6 +299,24 @@ class ReviewTest {
           CommitInfo merge = new Commits(site).get("main", stamp);
           assertThat(merge.getMergedAuthorsList()).containsExactly("pete");
           assertThat(merge.getMergedAuthorsPartial()).isTrue();
+        });
+  }
+
+  @Test
+  @KnownIssue(cause = "authors are read from the log", failsWith = "the authors of old commits")
+  void aMergeNamesAnAuthorWhoseCommitIsPastRetention() {
+    Seeds.run(
+        1,
+        world -> {
+          Site site = new Site(world, SimSpec.of(1).withRetention(20_000));
+          Colleagues team = new Colleagues(site);
+          site.branch("main").fork("study");
+          set(team, "ruth", "study", "area", 1);
+          site.age();
+          long stamp = team.merge("olga", team.request("study", "main")).getStamp();
+          assertThat(new Commits(site).get("main", stamp).getMergedAuthorsList())
+              .as("the authors of old commits")
+              .containsExactly("ruth");
         });
   }
 

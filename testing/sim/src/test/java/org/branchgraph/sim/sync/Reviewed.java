@@ -1,5 +1,9 @@
 package org.branchgraph.sim.sync;
 
+import org.branchgraph.pump.Remote;
+import org.branchgraph.pump.Inspector;
+import java.time.Duration;
+import io.grpc.MethodDescriptor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -23,8 +27,23 @@ record Reviewed(Site site, Snapshot source, Snapshot target, DiffPage changes) {
     DiffPage.Builder changes = DiffPage.newBuilder();
     Snapshot from = latest(site, source);
     Snapshot into = latest(site, target);
-    site.inspector.review(from, into, Selection.getDefaultInstance(), changes::mergeFrom);
+    new Inspector(inSmallPages(site), site.workers).review(from, into, Selection.getDefaultInstance(), changes::mergeFrom);
     return new Reviewed(site, from, into, changes.build());
+  }
+
+  /** Two seeds in three cut the review at every record, or every other. */
+  private static Remote inSmallPages(Site site) {
+    int limit = Math.floorMod(site.world.seed(), 3);
+    return new Remote() {
+      @Override
+      public <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+        Q sent =
+            request instanceof PageRequest page
+                ? method.parseRequest(page.toBuilder().setLimit(limit).build().toByteString().newInput())
+                : request;
+        return site.client.remote().call(method, sent, timeout);
+      }
+    };
   }
 
   List<String> ids() {

@@ -104,7 +104,7 @@ public final class Merge {
   private final UnaryOperator<MergeSide> checked;
   private final Uncollected uncollected;
   private final StoredReader reads;
-  private final Comparison.Opener opener;
+  private final OpenSides.Opener opener;
   private final Conflicts conflicts = new Conflicts();
   private final CutSearch cutSearch;
   private boolean sourceHasCommits;
@@ -155,7 +155,7 @@ public final class Merge {
     cutSearch = new CutSearch(heap);
     this.deadline = new LaterSteps(heap, deadline);
     reads = new StoredReader(router, reader, this.deadline);
-    opener = new Comparison.Opener(catalog, clock, views, reads, uncollected);
+    opener = new OpenSides.Opener(catalog, clock, views, reads, uncollected);
     pager = new ChangePager(heap, request, deadline);
   }
 
@@ -373,7 +373,7 @@ public final class Merge {
     Edits edits = new Edits(outcome);
     try (WalkMemory memory = new WalkMemory(heap);
         deadline) {
-      Comparison comparison =
+      OpenSides comparison =
           opener.open(kind, request.getPrefer(), views, source, targetRead, checked, memory);
       Sides sides = comparison.sides();
       PrunableRemains prunableRemains = comparison.prunableRemains();

@@ -43,7 +43,7 @@ record Review(
     Uncollected uncollected,
     List<View> bases,
     View source,
-    Comparison comparison,
+    OpenSides comparison,
     Picks picks,
     ReturningEntities returning) {
 

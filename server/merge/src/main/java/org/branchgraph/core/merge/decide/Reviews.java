@@ -39,8 +39,8 @@ public record Reviews(
     StoredReader reads = new StoredReader(router, reader, () -> deadline);
     Uncollected uncollected = new Uncollected(reader);
     try (WalkMemory memory = new WalkMemory(heap)) {
-      Comparison comparison =
-          new Comparison.Opener(catalog, clock, views, reads, uncollected)
+      OpenSides comparison =
+          new OpenSides.Opener(catalog, clock, views, reads, uncollected)
               .open(
                   MergeKind.MERGE,
                   MergeRequest.Side.NEITHER,

@@ -26,7 +26,7 @@ import org.branchgraph.core.view.View;
 import org.branchgraph.core.view.Views;
 
 /** The snapshots of a merge, as both the merge and its review read them. */
-record Comparison(
+record OpenSides(
     Sides sides, PrunableRemains prunableRemains, FormerLinks formerLinks, SourceChanges changes) {
 
   /** Opens one comparison, since it tells the reader which remains count. */
@@ -35,7 +35,7 @@ record Comparison(
     /**
      * @param checked has a commit check what a side reads of the target
      */
-    Comparison open(
+    OpenSides open(
         MergeKind kind,
         MergeRequest.Side prefer,
         List<View> bases,
@@ -59,7 +59,7 @@ record Comparison(
           new Sides(base, inSource.side(), inTarget.side(), stored, inSource, inTarget, prefer);
       FormerLinks formerLinks = new FormerLinks(kind, stored, prunable, memory);
       uncollected.removeFormerLinks(formerLinks::removedAmong);
-      return new Comparison(
+      return new OpenSides(
           sides,
           prunable,
           formerLinks,
