@@ -26,4 +26,5 @@ Three more lookups of headers for each page, and one call for each level of what
 ## How it is checked
 
 In `Twins`, each plain merge without conflicts is reviewed first. The review, applied to the target field by field, must give the merge's result. That is stricter than a merge into an untouched target.
+Two seeds in three read it in pages of one or two records.
 The first run failed for one history of 144, over an entity that was garbage in the source. The likely cause is a pass of the collector between the review and the merge, so the check now applies only if both sides were still as reviewed.

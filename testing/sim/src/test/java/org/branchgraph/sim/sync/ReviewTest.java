@@ -1,6 +1,5 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.sync.Colleagues.ADMIN;
 
@@ -26,6 +25,7 @@ import org.branchgraph.api.Snapshot;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.world.World;
+import org.branchgraph.testing.KnownIssue;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,11 +1,9 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.pump.Remote;
-import org.branchgraph.pump.Inspector;
-import java.time.Duration;
-import io.grpc.MethodDescriptor;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +18,8 @@ import org.branchgraph.api.LinkChange;
 import org.branchgraph.api.PageRequest;
 import org.branchgraph.api.Selection;
 import org.branchgraph.api.Snapshot;
+import org.branchgraph.pump.Inspector;
+import org.branchgraph.pump.Remote;
 
 /** A review that was taken before its merge. */
 record Reviewed(Site site, Snapshot source, Snapshot target, DiffPage changes) {
@@ -27,7 +27,8 @@ record Reviewed(Site site, Snapshot source, Snapshot target, DiffPage changes) {
     DiffPage.Builder changes = DiffPage.newBuilder();
     Snapshot from = latest(site, source);
     Snapshot into = latest(site, target);
-    new Inspector(inSmallPages(site), site.workers).review(from, into, Selection.getDefaultInstance(), changes::mergeFrom);
+    new Inspector(inSmallPages(site), site.workers)
+        .review(from, into, Selection.getDefaultInstance(), changes::mergeFrom);
     return new Reviewed(site, from, into, changes.build());
   }
 
@@ -39,7 +40,8 @@ record Reviewed(Site site, Snapshot source, Snapshot target, DiffPage changes) {
       public <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
         Q sent =
             request instanceof PageRequest page
-                ? method.parseRequest(page.toBuilder().setLimit(limit).build().toByteString().newInput())
+                ? method.parseRequest(
+                    page.toBuilder().setLimit(limit).build().toByteString().newInput())
                 : request;
         return site.client.remote().call(method, sent, timeout);
       }
