@@ -10,4 +10,4 @@
 
 **Cost.** In a cut, a scan no longer notices a deletion on the other side, as a query across branches never did. Otherwise it saves a listing of all branches.
 
-**Test.** `AcrossAsAloneTest.aNodeThatIsCutOffRefusesOrTellsTheAge`. The scan in a cut was checked only on real nodes; `test_a_branch_that_goes_meanwhile_is_an_error` covers its check.
+**Test.** `AcrossAsAloneTest.aNodeThatIsCutOffRefusesOrTellsTheAge`, which fails without the three fields. Its first version passed on the old code: a node that had served no weak read before the cut refused for not knowing the time. The scan in a cut was checked only on real nodes; `test_a_branch_that_goes_meanwhile_is_an_error` covers its check.

@@ -22,4 +22,4 @@
 
 **Cost.** An import of entities into a fork writes each cell once, and reads the fork's own values first. The first `put` over an entity that the fork created writes its props again, since a header does not say whether it is a copy. A rebase reads the branch's layer once more. None of this was timed.
 
-**Test.** `OwnValuesTest`, against a model of what was written, and `test_a_result_that_equals_the_inherited_value_is_the_forks_own`.
+**Test.** `OwnValuesTest`, against a model of what was written, which fails on every seed without the rebase's pass, and `test_a_result_that_equals_the_inherited_value_is_the_forks_own`.
