@@ -6,8 +6,10 @@
 
 **Cause.** The writer puts an apostrophe before what a spreadsheet would run, and left padding unquoted. The reader knew of neither.
 
-**Fix.** `FormulaMarks` has the rule for both. A text's own apostrophe in such a place gets a second one, without which the marks could not be undone. Nothing in a file says who wrote it, so the import refuses until `--apostrophes` decides. Removing them unasked would change other programs' data in silence. Padded text is quoted.
+**Fix.** `FormulaMarks` has the rule for both. A text's own apostrophe in such a place gets a second one, without which the marks could not be undone. Nothing in a file says who wrote it, so `--apostrophes` decides, for the header too. Without it the import keeps them and says so, and refuses an id such as `'-12`. Removing them unasked would change other programs' data in silence. Padded text is quoted.
 
-**Cost.** A table with a cell such as `'-` needs `--apostrophes keep`.
+**What failed.** At first any such cell was refused. A tester showed that this stopped ordinary files, with text such as `'@home' is a film`, and that the header kept its marks.
+
+**Cost.** A table whose ids are really spelt like `'-12` needs `--apostrophes keep`.
 
 **Test.** `QueryCsvTest`, with 2,000 random texts.

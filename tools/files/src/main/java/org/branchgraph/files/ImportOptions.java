@@ -121,7 +121,7 @@ public final class ImportOptions {
     REMOVE
   }
 
-  /** Null refuses a file that has one. */
+  /** Null keeps it with a note, and refuses an id that is a number but for it. */
   public @Nullable Apostrophes apostrophes;
 
   public Charset encoding = StandardCharsets.UTF_8;

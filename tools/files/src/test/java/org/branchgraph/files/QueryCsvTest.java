@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,19 @@ class QueryCsvTest extends MemoryImports {
     options.apostrophes = ImportOptions.Apostrophes.KEEP;
     load(csv);
     assertThat(graph.entities).containsKey("'-12");
+  }
+
+  @Test
+  void anApostropheInTextIsKeptWithANoteUnlessItIsToGo() throws IOException {
+    Path csv = Files.writeString(dir.resolve("t.csv"), "id,'@note\na,'@home' x\n'--,b\n");
+    load(csv);
+    assertThat(graph.entities.get("a").props()).isEqualTo(Map.of("'@note", "'@home' x"));
+    assertThat(graph.entities).containsKey("'--");
+    assertThat(graph.notes).anyMatch(note -> note.contains("--apostrophes remove"));
+
+    options.apostrophes = ImportOptions.Apostrophes.REMOVE;
+    load(csv);
+    assertThat(graph.entities.get("--").props()).isEqualTo(Map.of("@note", "b"));
   }
 
   private static String text(Random random) {

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.files.BadFileException;
 import org.branchgraph.files.ImportOptions;
+import org.branchgraph.files.ImportOptions.Apostrophes;
 import org.branchgraph.files.read.Cells.Line;
 import org.branchgraph.files.read.Column.Role;
 import org.branchgraph.files.values.BadValue;
@@ -40,12 +41,15 @@ final class DelimitedFile implements Table {
   /** The titles that are words. */
   private final Set<String> words = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
+  private boolean hasNotedMark;
+
   DelimitedFile(InputFile file) throws IOException {
     this.file = file;
     this.options = file.options();
     this.layout = Layout.find(file);
     try {
-      this.header = Header.parse(layout.titles(), file).withVendorTypes().withPropNames();
+      List<String> titles = layout.titles().stream().map(this::unmarked).toList();
+      this.header = Header.parse(titles, file).withVendorTypes().withPropNames();
     } catch (BadValue e) {
       throw file.error(layout.line(), e.cause());
     }
@@ -86,6 +90,7 @@ final class DelimitedFile implements Table {
       notes.accept("the table begins at line " + layout.line());
     }
     header.notes().forEach(notes);
+    columns.forEach(column -> checkForMark(column.title, column, layout.line(), notes));
     List<String> formatRow = layout.formatRow();
     if (layout.isRdb()) {
       notes.accept("the line under the header is left out, as the format row of an RDB table");
@@ -108,8 +113,9 @@ final class DelimitedFile implements Table {
         loneTitles.add(line);
         last = header.row(line.number());
         for (int i = 0; i < columns.size(); i++) {
-          String cell = i < cells.size() ? meant(cells.get(i), columns.get(i), line) : "";
-          last.addText(columns.get(i), cell, line.quoted().get(i));
+          String cell = i < cells.size() ? cells.get(i) : "";
+          checkForMark(cell, columns.get(i), line.number(), notes);
+          last.addText(columns.get(i), unmarked(cell), line.quoted().get(i));
           filled.set(i, filled.get(i) || !cell.isEmpty());
         }
         rows.accept(last);
@@ -124,19 +130,26 @@ final class DelimitedFile implements Table {
     }
   }
 
-  /** Nothing in a file says whether a query or a spreadsheet has put the apostrophe there. */
-  private String meant(String cell, Column column, Line line) {
-    if (options.apostrophes == ImportOptions.Apostrophes.KEEP || column.isIgnored()) {
-      return cell;
+  private String unmarked(String cell) {
+    return options.apostrophes == Apostrophes.REMOVE ? FormulaMarks.removeFrom(cell) : cell;
+  }
+
+  /**
+   * Nothing in a file says whether an apostrophe is a query's mark or part of the text. But no id
+   * is meant to be one and a signed number, and that would make another entity.
+   */
+  private void checkForMark(String cell, Column column, long line, Consumer<String> notes) {
+    String bare = FormulaMarks.removeFrom(cell);
+    if (options.apostrophes != null || column.isIgnored() || bare.equals(cell)) {
+      return;
     }
-    String unmarked = FormulaMarks.removeFrom(cell);
-    if (options.apostrophes == null && !unmarked.equals(cell)) {
-      throw file.error(
-          line.number(),
-          "in column %s, %s has an apostrophe such as keeps a spreadsheet from running it; pass --apostrophes remove if a query wrote the file, or --apostrophes keep"
-              .formatted(quote(column.title), quote(cell)));
+    String advice = "pass --apostrophes remove if a query wrote the file, or --apostrophes keep";
+    if (column.holdsIds() && Numerals.isNumeric(bare)) {
+      throw file.error(line, "the id %s has an apostrophe; %s".formatted(quote(cell), advice));
+    } else if (!hasNotedMark) {
+      hasNotedMark = true;
+      notes.accept("%s at line %s keeps its apostrophe; %s".formatted(quote(cell), line, advice));
     }
-    return unmarked;
   }
 
   private BadFileException otherHeader(long line) {
