@@ -219,6 +219,39 @@ def test_a_write_that_an_exception_interrupts_commits_nothing(
     assert branch.run(lambda tx: tx.read_content("note")) == b"whole"
 
 
+def test_a_file_that_is_closed_in_a_handler_is_stored_or_raises(branch: Branch) -> None:
+    file = branch.open("note", "wb")
+    try:
+        file.write(b"whole")
+        next(iter(()))
+    except StopIteration:
+        file.close()
+    assert branch.run(lambda tx: tx.read_content("note")) == b"whole"
+
+    file = branch.open("note", "wb")
+    with pytest.raises(EOFError):
+        try:
+            file.write(b"half")
+            raise EOFError
+        except EOFError:
+            file.close()
+    assert branch.run(lambda tx: tx.read_content("note")) == b"whole"
+
+
+@pytest.mark.xfail(strict=True, reason="a commit that edits a store's chunks may set its metadata")
+def test_old_props_that_are_written_back_beside_an_append_do_not_undo_it(branch: Branch) -> None:
+    write(branch, 0)
+    try:
+        with branch.transaction() as tx:
+            entity = tx.get("results")
+            assert entity is not None
+            array(tx).append(np.array([5, 6]))
+            tx.set("results", {**entity.props, "note": 1})
+    except InvalidArgument:
+        return
+    assert np.asarray(array(branch)[:]).tolist() == [1, 2, 3, 4, 5, 6]
+
+
 def test_file_get_keeps_the_mode_and_writes_only_the_bytes(
     cluster: Cluster, branch: Branch, tmp_path: Path
 ) -> None:

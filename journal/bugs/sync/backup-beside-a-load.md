@@ -8,6 +8,8 @@
 
 **Fix.** The barrier's stamp travels with the branches, as `Goals`, and the flag is gone. A tag above an undecided load is refused by the check that refuses such a fork. If a node of 0.6.0 has made one, the backup is refused and names the branch.
 
+A second tester found that the fix had made a backup with no chunk at all possible, on which `backup --repo` threw. The repository now takes it; `RepositoryFaultsTest.backupsGoOnWhileTheOnlyBranchIsBeingLoaded` failed before.
+
 **Cost.** `tag create` on a loading branch now fails with `Unavailable`, unless it names an earlier stamp. Such a tag had shown rows that were not there when it was made.
 
 **Test.** Three cases of `BesideALoadTest`, which all failed before the fix. The refusal over a tag of 0.6.0 has no test.

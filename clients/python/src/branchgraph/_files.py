@@ -23,6 +23,7 @@ if TYPE_CHECKING:
 
 _log = logging.getLogger("branchgraph")
 
+_NO_ERRORS = (StopIteration, StopAsyncIteration, GeneratorExit)
 _SLOT = "file"
 _HASH_DIGITS = 32
 _CHECK_SECONDS = 1
@@ -117,12 +118,14 @@ class FileWriter(io.BufferedIOBase):
 
     def _commit_unless_interrupted(self) -> None:
         passing = sys.exc_info()[1]
-        if passing is None or passing is self._handled_at_open:
+        if passing is None or passing is self._handled_at_open or isinstance(passing, _NO_ERRORS):
             self._commit()
             return
         self._drop()
-        # An error of its own would take the place of the one that the program expects.
         _log.warning("%r was not stored, since it was closed during %r", self.name, passing)
+        # A handler must not go on as if it were stored, and an error of its own would take the
+        # place of the one that the program expects.
+        raise passing
 
     def __enter__(self) -> "FileWriter":
         self._in_with = True

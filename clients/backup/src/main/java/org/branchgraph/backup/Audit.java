@@ -44,7 +44,7 @@ record Audit(ObjectStore store, Workers workers) {
         }
       }
       List<BackupIndex> index = inspect(List.of(backup), problem -> {});
-      if (!index.isEmpty()) {
+      if (!index.isEmpty() && !index.getFirst().chunks().isEmpty()) {
         return Optional.of(index.getFirst().anyRun());
       }
     }

@@ -13,6 +13,10 @@ import org.branchgraph.backup.ChainMarks.Fact;
 record Succession(ObjectStore store, Audit audit, Chains chains) {
   /** The timer of a new cluster, or of a drill, must not bury the backups of the real one. */
   void admit(Upload upload, Run owner, boolean takesOver) {
+    if (upload.runs().isEmpty()) {
+      // Only the cluster that made the last backup can know that nothing is new.
+      return;
+    }
     Backup last = chains.all().getLast();
     Run own = upload.runs().getFirst();
     long cluster = owner.getBranch().getCluster();

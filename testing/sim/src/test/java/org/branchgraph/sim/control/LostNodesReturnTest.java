@@ -142,6 +142,7 @@ class LostNodesReturnTest {
           lost.forEach(SimNode::start);
           world.sleep(15_000);
           // Only an operator who gives up the survivor too gets them to go on.
+          cluster.replication().forkHistory();
           cluster.declareLostAndAccept(cluster.node(0));
           createWithText(cluster.client(cluster.node(1)).branch("main"), "acknowledged");
           if (world.seed() % 2 == 0) {
@@ -355,6 +356,7 @@ class LostNodesReturnTest {
     disks.forEach(Runnable::run);
     nodes.forEach(SimNode::start);
     cluster.world().sleep(15_000);
+    cluster.replication().forkHistory();
     cluster.declareLostAndAccept(cluster.node(0));
     return ids(cluster.client(nodes.getFirst()).branch("main"));
   }

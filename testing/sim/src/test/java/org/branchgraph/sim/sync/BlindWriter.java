@@ -27,13 +27,15 @@ import org.branchgraph.sim.client.SimTransaction;
  * taken or refused, all files and stores must read as before.
  */
 final class BlindWriter {
+  private static final String DELETE_CHUNKS =
+      "MATCH (n) WHERE elementId(n) STARTS WITH '~' DETACH DELETE n";
   private static final List<String> QUERIES =
       List.of(
           "MATCH (n) SET n = {note: n.note}",
           "MATCH (n), (m) WHERE elementId(m) STARTS WITH '~' WITH n, m LIMIT 40 SET n += m",
           "MATCH ()-[r]->() DELETE r",
           "MATCH ()-[r]->() SET r.weight = 1",
-          "MATCH (n) WHERE elementId(n) STARTS WITH '~' DETACH DELETE n");
+          DELETE_CHUNKS);
 
   private final Choices choices;
   private final List<Entity> entities = new ArrayList<>();
@@ -59,7 +61,8 @@ final class BlindWriter {
     int dice = choices.random().nextInt(8);
     if (dice < 2 || present.isEmpty()) {
       String query = choices.pick(QUERIES);
-      site.branch(branch).write(tx -> tx.query(query));
+      assertThat(ClientError.codeOf(() -> site.branch(branch).write(tx -> tx.query(query))))
+          .isIn(null, query.equals(DELETE_CHUNKS) ? ErrorCode.INVALID_ARGUMENT : null);
       return query;
     } else if (dice == 2) {
       return damageAndRevert(site, branch, choices.pick(present));

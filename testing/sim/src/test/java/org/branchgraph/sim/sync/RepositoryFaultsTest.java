@@ -21,6 +21,8 @@ import java.util.stream.IntStream;
 import org.branchgraph.backup.Backup;
 import org.branchgraph.backup.ObjectStore;
 import org.branchgraph.backup.Repository;
+import org.branchgraph.pump.BulkLoad;
+import org.branchgraph.pump.LoadSpool;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
@@ -67,6 +69,26 @@ class RepositoryFaultsTest {
         new Site(site.world, SimSpec.of(1).named("heir" + site.world.random().nextInt(1 << 30)));
     repository(heir, store).restore(backup).into(heir.client.remote(), heir.workers, moved -> {});
     return heir;
+  }
+
+  @Test
+  void backupsGoOnWhileTheOnlyBranchIsBeingLoaded() {
+    play(
+        (site, store) -> {
+          BulkLoad load = LoadByFilesTest.begin(site);
+          List<LoadSpool> rows = LoadByFilesTest.spool(LoadByFilesTest.rows(site.world), 1);
+          LoadByFilesTest.send(site, load, rows.getFirst());
+          backUp(site, store, false);
+          backUp(site, store, false);
+          Site early = restore(site, store, backUp(site, store, false));
+          assertThat(early.graph("main").entities()).containsOnlyKeys("root");
+
+          LoadByFilesTest.committed(LoadByFilesTest.commit(load, rows));
+
+          Site late = restore(site, store, backUp(site, store, false));
+          assertThat(late.graph("main")).isEqualTo(site.graph("main"));
+          assertThat(repository(site, store).verify()).isEmpty();
+        });
   }
 
   private static String keyOf(ObjectStore store, String prefix, Backup backup) {

@@ -73,6 +73,25 @@ class WholeFilesTest {
   }
 
   @Test
+  void aQueryThatDeletesInRoundsComesToAnEnd() {
+    Site.play(
+        1,
+        site -> {
+          write(site, "main");
+          String all = "MATCH (n) WHERE elementId(n) <> 'root' DETACH DELETE n";
+          String chunks = "MATCH (n:`~chunk`) DETACH DELETE n";
+          assertThatThrownBy(() -> site.branch("main").write(tx -> tx.query(chunks)))
+              .hasMessageContaining("'~chunk'");
+          assertThat(read(site, "main")).isEqualTo(FIRST);
+
+          site.branch("main").write(tx -> tx.query(all));
+          site.branch("main").write(tx -> tx.query(all));
+
+          assertThat(site.graph("main").entities()).containsOnlyKeys("root");
+        });
+  }
+
+  @Test
   void theyCanStillBeCopiedAndDeletedAsAWhole() {
     Site.play(
         1,

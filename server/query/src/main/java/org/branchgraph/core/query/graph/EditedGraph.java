@@ -402,7 +402,7 @@ public final class EditedGraph implements Graph, Elements {
     List.of(link.source(), link.target()).forEach(this::touch);
   }
 
-  private boolean isChunk(NodeValue node) {
+  public boolean isChunk(NodeValue node) {
     return Chunks.isChunk(node.id()) && isStored(node);
   }
 
@@ -459,8 +459,6 @@ public final class EditedGraph implements Graph, Elements {
     if (node.equals(ROOT)) {
       throw new QueryError(
           "the entity 'root' cannot be deleted; leave it out with WHERE elementId(n) <> 'root'");
-    } else if (isChunk(node)) {
-      return;
     }
     NodeChange change = change(node);
     if (detach) {

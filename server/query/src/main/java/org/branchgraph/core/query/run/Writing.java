@@ -2,7 +2,6 @@ package org.branchgraph.core.query.run;
 
 import static org.branchgraph.core.query.value.Null.NULL;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -12,7 +11,6 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.branchgraph.api.Chunks;
 import org.branchgraph.core.query.check.QueryChecker;
-import org.branchgraph.core.query.error.Position;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.function.GraphFunctions;
 import org.branchgraph.core.query.function.Signature;
@@ -22,7 +20,6 @@ import org.branchgraph.core.query.value.Elements;
 import org.branchgraph.core.query.value.Kind;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.NodeValue;
-import org.branchgraph.core.query.value.Path;
 import org.branchgraph.core.query.value.Relationship;
 
 /** The operators that change the graph. */
@@ -216,30 +213,20 @@ record Writing(Context context, RowLayout input) {
 
   Operator delete(Step.Delete delete) {
     List<Formula> targets = context.compile(delete.targets(), input);
+    Deletions deletions = new Deletions(context, delete.detach());
     return eager(
         input,
         Prefetch.all(targets),
         row -> {
           for (Formula target : targets) {
             try {
-              delete(target.on(row, Signature.DELETABLE, "DELETE"), delete.detach(), target.at());
+              deletions.add(target.on(row, Signature.DELETABLE, "DELETE"), target.at());
             } catch (QueryError error) {
               throw error.at(target.at());
             }
           }
           return row;
         },
-        () -> {});
-  }
-
-  private void delete(Object target, boolean detach, Position at) {
-    context.meter().tick(2);
-    switch (target) {
-      case NodeValue node -> context.graph().delete(node, detach, at);
-      case Relationship link -> context.graph().delete(link);
-      case Path path ->
-          Iterables.concat(path.links(), path.nodes()).forEach(part -> delete(part, detach, at));
-      default -> {}
-    }
+        deletions::finish);
   }
 }
