@@ -27,7 +27,7 @@ The night's small reads and commits go through sessions, which this does not tou
 One sum of weights is kept with each edition of the catalog, and an update is judged once its body has run, by its net growth. So a move or a replacement needs no special case, and an overfull catalog can shrink.
 
 The hard part was the reserve. The old limit allowed a branch for each 8 KiB of heap, but a backup adds a pin for each branch, four backups are kept, the log of backups lists each branch 32 times, and a plan takes about 5 KiB for each while it is made.
-That is more than 8 KiB, so the old limit could not be backed up on any heap. A branch now counts as 7.1 KB against 9/32 of the heap, one for each 25 KB. The reserve goes with the name, so that a deleted branch is as cheap as before.
+That is more than 8 KiB, so the old limit could not be backed up on any heap. A branch now counts as 7.1 KB against 9/32 of the heap, one for each 25 KB. The reserve goes with the name, so that a deleted branch is as cheap as before. That proved wrong for [deleted ancestors](../bugs/overload/backup-of-deleted-ancestors.md), which now keep theirs.
 
 | Option for labels | Verdict |
 | --- | --- |

@@ -16,9 +16,11 @@ import org.jspecify.annotations.Nullable;
  * @param ofTransfers the part of that which syncs and backups have added
  * @param reserved what backups may come to need for these branches and labels
  * @param inManifest of labels, rules and tags, as a backup's manifest has them
+ * @param ancestry tells which branches without a name are in backups too
  */
-record CatalogRoom(long stored, long ofTransfers, long reserved, long inManifest) {
-  static final CatalogRoom EMPTY = new CatalogRoom(0, 0, 0, 0);
+record CatalogRoom(
+    long stored, long ofTransfers, long reserved, long inManifest, NeededAncestors ancestry) {
+  static final CatalogRoom EMPTY = new CatalogRoom(0, 0, 0, 0, NeededAncestors.EMPTY);
 
   /** For whom an update adds to the catalog. Later ones are refused sooner. */
   enum Claimant {
@@ -26,7 +28,7 @@ record CatalogRoom(long stored, long ofTransfers, long reserved, long inManifest
     UPKEEP,
     /** Syncs, backups, merges and tokens, which must work when users have filled their share. */
     TRANSFER,
-    /** A transfer that adds a branch, which will need room for its own backups. */
+    /** A transfer that adds a mirror, which will need room for its own backups. */
     NEW_LAYER,
     USER
   }
@@ -68,7 +70,14 @@ record CatalogRoom(long stored, long ofTransfers, long reserved, long inManifest
         stored + more,
         ofTransfers + (isOfTransfer ? more : 0),
         reserved + reserve(table, after) - reserve(table, before),
-        inManifest + inManifest(table, path, after) - inManifest(table, path, before));
+        inManifest + inManifest(table, path, after) - inManifest(table, path, before),
+        table.equals(CatalogTable.BRANCHES.name()) ? ancestryWith(path, after) : ancestry);
+  }
+
+  private NeededAncestors ancestryWith(String path, @Nullable ByteString branch) {
+    return ancestry.with(
+        Integer.parseInt(path.substring(path.indexOf('/') + 1)),
+        branch == null ? null : new CatalogRow(0, branch).as(CatalogTable.BRANCHES));
   }
 
   private static boolean isPin(String path, String owner) {
@@ -104,7 +113,8 @@ record CatalogRoom(long stored, long ofTransfers, long reserved, long inManifest
 
   /** With the reserve, of which transfers have used some. */
   private long claimed() {
-    return stored + Math.max(0, reserved - ofTransfers);
+    long forAncestors = (long) RESERVE_PER_NAME * ancestry.unlisted();
+    return stored + Math.max(0, reserved + forAncestors - ofTransfers);
   }
 
   private static long limit(long heapBytes) {
@@ -147,7 +157,8 @@ record CatalogRoom(long stored, long ofTransfers, long reserved, long inManifest
   private static Failure full(String limit, String remedy) {
     return INVALID_ARGUMENT.because(
         ("the catalog is full: on nodes with this heap %s. A deleted branch counts in part until it"
-                + " is purged or a retention has passed; %s, or give the nodes larger heaps")
+                + " is purged or a retention has passed, and in full while a branch descends from"
+                + " it; %s, or give the nodes larger heaps")
             .formatted(limit, remedy));
   }
 }

@@ -136,8 +136,14 @@ public final class Draft implements Catalog.Update {
 
   private Claimant claimantOf(Branch row) {
     Branch before = base.branch(row.getId());
-    if (before == null) {
-      return row.getMirror() || row.getName().isEmpty() ? Claimant.NEW_LAYER : Claimant.USER;
+    BranchStatus status = BranchStatus.of(row);
+    if (before == null || (status.isListed() && BranchStatus.of(before).isDeleted())) {
+      return switch (status.kind()) {
+        case NAMED -> Claimant.USER;
+        case MIRROR, HIDDEN_COPY -> Claimant.NEW_LAYER;
+        // A spool goes again and a draft replaces a branch, so neither adds to a backup.
+        case UNNAMED, SPOOL -> Claimant.TRANSFER;
+      };
     }
     // With another name it takes over the writers of a branch that it replaces.
     boolean namesMore =

@@ -11,11 +11,14 @@ import java.util.Map;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchRulesGrpc;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.ChangeRuleRequest;
 import org.branchgraph.api.ForkRequest;
 import org.branchgraph.api.LabelSet;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.MergesGrpc;
 import org.branchgraph.api.Rule;
 import org.branchgraph.api.SetLabelsRequest;
 import org.branchgraph.core.catalog.CatalogTable;
@@ -38,6 +41,7 @@ class FullCatalogTest {
   enum Filling {
     FORKS((site, i) -> fork(site, "s" + i + "-", 20, Map.of())),
     LABELS((site, i) -> fork(site, "s" + i + "-", 2, MANY_LABELS)),
+    LINES(FullCatalogTest::addGeneration),
     TAGS(FullCatalogTest::addTag),
     RULES(FullCatalogTest::addRule),
     WRITERS(FullCatalogTest::addWriters);
@@ -93,6 +97,64 @@ class FullCatalogTest {
           }
 
           assertThat(site.branch("main").fork("wet").name()).isEqualTo("wet");
+        });
+  }
+
+  @Test
+  void anOverfullCatalogStillRebasesAndMergesInPieces() {
+    Seeds.run(
+        1,
+        world -> {
+          Site site = new Site(world, SPEC);
+          fork(site, "s", 1200, Map.of());
+          site.populate("s1", "r", 30);
+          site.restartWithHeap(HEAP_BYTES);
+
+          merge(
+              site, MergeRequest.newBuilder().setSource("s1").setTarget("main").setPieceRecords(5));
+          new Commits(site).rebase("s2", MergeRequest.Side.NEITHER);
+
+          assertThat(site.digest("s2")).isEqualTo(site.digest("s1"));
+          assertThat(codeOf(() -> site.branch("main").fork("wet"))).isEqualTo(INVALID_ARGUMENT);
+        });
+  }
+
+  @Test
+  void anUndeletionNeedsTheRoomOfAFork() {
+    Seeds.run(
+        1,
+        world -> {
+          Site site = new Site(world, SPEC);
+          site.restartWithHeap(HEAP_BYTES);
+          fork(site, "old", 40, Map.of());
+          IntStream.range(0, 40).forEach(i -> site.client.deleteBranch("old" + i));
+          fill(site, Filling.FORKS);
+
+          assertThatThrownBy(() -> IntStream.range(0, 40).forEach(i -> undelete(site, "old" + i)))
+              .hasMessageContaining("the catalog is full");
+          site.client.deleteBranch("s0-0");
+          site.client.deleteBranch("s0-1");
+          undelete(site, "old39");
+
+          assertThat(site.branchNames()).contains("old39");
+        });
+  }
+
+  @Test
+  void aPlanDrawsForTheAncestorsThatItSends() {
+    Seeds.run(
+        1,
+        world -> {
+          Site site = new Site(world, SPEC);
+          for (int generation = 0; generation < 120; generation++) {
+            addGeneration(site, generation);
+          }
+          site.restartWithHeap(HEAP_BYTES);
+          Pump pump = new Pump(site.client.remote(), site.workers);
+
+          assertThatThrownBy(() -> pump.planBackup(List.of("*"), 0))
+              .hasMessageContaining("a node with this heap has for one request");
+          assertThat(pump.planBackup(List.of("s119-0"), 0)).isNotNull();
         });
   }
 
@@ -173,6 +235,28 @@ class FullCatalogTest {
     LabelSet set = LabelSet.newBuilder().putAllLabels(labels).build();
     IntStream.range(0, count).forEach(i -> request.addNames(prefix + i).putLabels(prefix + i, set));
     site.client.call(BranchesGrpc.getForkWithLabelsMethod(), request.build());
+  }
+
+  private static void merge(Site site, MergeRequest.Builder request) {
+    site.client.call(MergesGrpc.getMergeMethod(), request.build());
+  }
+
+  private static void undelete(Site site, String name) {
+    site.client.call(
+        BranchesGrpc.getUndeleteBranchMethod(), BranchName.newBuilder().setName(name).build());
+  }
+
+  /** Each fork of the last generation is forked, and deleted. */
+  private static void addGeneration(Site site, int number) {
+    for (int line = 0; line < 20; line++) {
+      String parent = number == 0 ? "main" : "s%s-%s".formatted(number - 1, line);
+      site.branch(parent).fork("s%s-%s".formatted(number, line));
+      if (number > 0) {
+        site.client.deleteBranch(parent);
+      }
+    }
+    // The janitor tells shards of up to 500 deletions at once, which is too much for this heap.
+    site.world.sleep(200);
   }
 
   /** Labels take most of the room, since thousands of tags would take long. */

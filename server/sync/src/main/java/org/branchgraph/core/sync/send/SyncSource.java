@@ -148,7 +148,7 @@ public final class SyncSource {
     }
     new NameSearch(catalog.view(), deadline).requireUnambiguous(request.getBranchesList());
     CatalogView before = catalog.refresh(deadline);
-    deadline.account().reserve(PlanWeight.of(before, fit), deadline);
+    deadline.account().reserve(PlanWeight.of(before, fit, request), deadline);
     SyncPlan plan = planFor(fit, caller, request, deadline);
     return new SentLabels(before, catalog.view())
         .addTo(plan).toBuilder().addAllUnfit(unfit).build();
