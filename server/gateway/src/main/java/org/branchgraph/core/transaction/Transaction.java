@@ -429,6 +429,13 @@ public final class Transaction extends Bag.Member {
     }
   }
 
+  /** See {@link WeakSnapshot#beginWithIds}. */
+  public void beginWithIds() {
+    if (snapshot instanceof WeakSnapshot weak) {
+      weak.beginWithIds();
+    }
+  }
+
   /** See {@link WeakSnapshot#lookForCut}. */
   public void lookForCut() {
     if (snapshot instanceof WeakSnapshot weak) {

@@ -279,6 +279,9 @@ final class ClientTransaction implements Task {
     transaction = transactions.begin(begin, kind, deadline);
     transaction.keepOn(account);
     onlyUploads = begin.getMessage().isEmpty();
+    if (request.hasGet()) {
+      transaction.beginWithIds();
+    }
     if (reads && request.getLast() && request.getGet().getIdsCount() == 1) {
       transaction.confineToOneEntity();
     }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
@@ -36,14 +37,20 @@ public final class Fallbacks {
   private static final int NAMED_MAX = 16;
   private static final long POLL_MILLIS = 200;
   private static final long KEPT_MILLIS = 700;
+  private static final long INTERRUPTION_MILLIS = 60_000;
 
   /**
    * What the replicas within reach offer.
    *
    * @param stamp the newest that they serve; 0 if there is none
    * @param cutOff the network is why there is no newer one
+   * @param leavesOutShards some shards within reach are known not to serve it
    */
-  record Offer(long stamp, boolean cutOff) {}
+  record Offer(long stamp, boolean cutOff, boolean leavesOutShards) {
+    Offer(long stamp, boolean cutOff) {
+      this(stamp, cutOff, false);
+    }
+  }
 
   /** What one shard's replicas said a moment ago. */
   record Poll(List<ReplicaStatus> answers, boolean cutOff) {
@@ -66,6 +73,9 @@ public final class Fallbacks {
     public static final Cut NONE = new Cut(List.of(), true);
   }
 
+  /** Tells clients apart as well as a node can. Without a lease, their last commits stand still. */
+  record Reader(int layer, long ownLast) {}
+
   private final Rpc rpc;
   private final Router router;
   private final Catalog catalog;
@@ -73,6 +83,7 @@ public final class Fallbacks {
   private final LeaderProbes leaderProbes;
   private final Map<Integer, Promise<Poll>> recentPolls = new LinkedHashMap<>();
   private final Map<Integer, Promise<Integer>> laggards = new LinkedHashMap<>();
+  private final Set<Reader> interrupted = new LinkedHashSet<>();
 
   public Fallbacks(Rpc rpc, Router router, Catalog catalog, Clock clock) {
     this.clock = clock;
@@ -90,9 +101,7 @@ public final class Fallbacks {
    *     be what holds them back, through a prepare that cannot be decided
    */
   Offer offerFor(int layer, List<Span> spans, long recent, Deadline deadline) {
-    Set<Integer> needed = new LinkedHashSet<>();
-    spans.forEach(span -> needed.add(router.map().shardAt(span.position(layer)).getId()));
-    List<Promise<Poll>> required = needed.stream().map(this::poll).toList();
+    List<Promise<Poll>> required = pollOwners(layer, spans);
     List<Promise<Poll>> sampled =
         new ArrayList<>(pollAll(catalog.view().firstShardsOf(layer, SHARDS_SAMPLED)));
     long stamp = Long.MAX_VALUE;
@@ -112,6 +121,59 @@ public final class Fallbacks {
       stamp = offer.stamp() == 0 ? stamp : Math.min(stamp, offer.stamp());
     }
     return new Offer(stamp, cutOff);
+  }
+
+  /**
+   * As {@link #offerFor}, for spans whose leader lacks only its lease. It may have taken commits
+   * long after other shards lost their majority, so those do not hold the stamp back.
+   *
+   * @param wanted nor does any other shard hold it below this
+   */
+  Offer offerWithoutLease(
+      int layer, List<Span> spans, long recent, long wanted, Deadline deadline) {
+    Offer forAll = offerFor(layer, spans, recent, deadline);
+    if (!forAll.cutOff()) {
+      return forAll;
+    }
+    List<Shard> withMajority =
+        catalog.view().firstShardsOf(layer, SHARDS_SAMPLED).stream()
+            .filter(shard -> !lacksMajority(shard))
+            .toList();
+    long common =
+        stampsOf(pollAll(withMajority), deadline).filter(each -> each != 0).min().orElse(0);
+    long served = stampsOf(pollOwners(layer, spans), deadline).min().orElse(0);
+    long stamp = Math.min(served, Math.max(common, wanted));
+    return stamp > forAll.stamp() ? new Offer(stamp, true, true) : forAll;
+  }
+
+  /** Whether one of the spans' shards is cut off from the catalog, but not from its majority. */
+  boolean lacksOnlyLease(int layer, List<Span> spans, Deadline deadline) {
+    return pollOwners(layer, spans).stream()
+        .map(poll -> poll.await(deadline, "a replica"))
+        .filter(Poll::cutOff)
+        .flatMap(poll -> poll.answers().stream())
+        .anyMatch(status -> !status.getLeader().isEmpty() && !lacksMajority(status.getShard()));
+  }
+
+  /** Its next runs need a stamp that all shards serve, however old. */
+  void noteInterruption(Reader reader) {
+    if (interrupted.add(reader)) {
+      rpc.lane().schedule(INTERRUPTION_MILLIS, () -> interrupted.remove(reader));
+    }
+  }
+
+  boolean wasInterrupted(Reader reader) {
+    return interrupted.contains(reader);
+  }
+
+  private List<Promise<Poll>> pollOwners(int layer, List<Span> spans) {
+    Set<Integer> owners = new LinkedHashSet<>();
+    spans.forEach(span -> owners.add(router.map().shardAt(span.position(layer)).getId()));
+    return owners.stream().map(this::poll).toList();
+  }
+
+  private static LongStream stampsOf(List<Promise<Poll>> polls, Deadline deadline) {
+    return polls.stream().mapToLong(poll -> poll.await(deadline, "a replica").stamp());
   }
 
   /** As {@link #offerFor}, for reads that may go to any shard of the layer. */

@@ -20,6 +20,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.LayerPages;
+import org.branchgraph.core.shard.read.LeaseCheck;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.view.BranchReader;
 import org.branchgraph.core.view.InheritedRead;
@@ -74,10 +75,12 @@ public final class WeakSnapshot implements Snapshot {
   private long lowest;
 
   private boolean ofOneEntity;
+  private boolean beginsWithIds;
   private boolean present;
   private boolean hasRead;
   private boolean pinned;
   private boolean droppedBack;
+  private boolean leavesOutShards;
   private boolean mayBeStale;
   private boolean behindFence;
   private boolean knowsOfCut;
@@ -188,6 +191,11 @@ public final class WeakSnapshot implements Snapshot {
     ofOneEntity = true;
   }
 
+  /** The first request names its entities, unlike a scan or query, which may need any shard. */
+  public void beginWithIds() {
+    beginsWithIds = true;
+  }
+
   /** The client knows the stamp, if there is one yet. */
   public void pin() {
     pinned = stamp != 0;
@@ -205,7 +213,7 @@ public final class WeakSnapshot implements Snapshot {
 
   /** Whether {@link #lookForCut} found shards that may never reach the stamp. */
   public boolean isAheadOfCut() {
-    return (knowsOfCut && !droppedBack) || knowsOfLack;
+    return (droppedBack ? leavesOutShards : knowsOfCut) || knowsOfLack;
   }
 
   private LayerPages readOwn(List<Span> spans, int limit, boolean content, Deadline deadline) {
@@ -252,7 +260,7 @@ public final class WeakSnapshot implements Snapshot {
           throw UNAVAILABLE.because("the replicas within reach are too far apart; try again");
         } else if (!failure.isTransient() || failure.kind() == CUT_OFF) {
           throw failure;
-        } else if (!dropBack(offerFor(spans, deadline))) {
+        } else if (!dropBack(offerAfter(failure, spans, deadline))) {
           if (failure.kind() == NO_REPLICA) {
             throw failure;
           }
@@ -297,6 +305,40 @@ public final class WeakSnapshot implements Snapshot {
     return reply.era() == era.name() && !(droppedBack && stamp < reply.eraStart());
   }
 
+  private Fallbacks.Offer offerAfter(Failure failure, List<Span> spans, Deadline deadline) {
+    return LeaseCheck.isLeadersRefusal(failure) && !knowsOfCut
+        ? offerWithoutLease(spans, deadline)
+        : offerFor(spans, deadline);
+  }
+
+  /**
+   * Clients also say {@code after_cut} when no node is fresh, which without leases none ever is.
+   * Only work that was really interrupted has to go back to the shards that lack a majority.
+   */
+  private Fallbacks.Offer offerAfterCut(
+      Fallbacks.Offer forAll, List<Span> spans, Deadline deadline) {
+    if (freshOnly) {
+      fallbacks.noteInterruption(reader());
+    }
+    if (!beginsWithIds
+        || fallbacks.wasInterrupted(reader())
+        || !fallbacks.lacksOnlyLease(layers.id(), spans, deadline)) {
+      return forAll;
+    }
+    Fallbacks.Offer newer = offerWithoutLease(spans, deadline);
+    return newer.leavesOutShards() ? newer : forAll;
+  }
+
+  private Fallbacks.Reader reader() {
+    return new Fallbacks.Reader(layers.id(), ownLast);
+  }
+
+  private Fallbacks.Offer offerWithoutLease(List<Span> spans, Deadline deadline) {
+    long recent = clock.now() - Liveness.LEASE;
+    long wanted = Math.max(lowest, ownLast);
+    return fallbacks.offerWithoutLease(layers.id(), spans, recent, wanted, deadline);
+  }
+
   private Fallbacks.Offer offerFor(List<Span> spans, Deadline deadline) {
     long recent = clock.now() - Liveness.LEASE;
     return fallbacks.offerFor(layers.branch().getId(), spans, recent, deadline);
@@ -310,7 +352,7 @@ public final class WeakSnapshot implements Snapshot {
       if (afterCut
           && fallbacks.offerForAll(layers.id(), deadline) instanceof Fallbacks.Offer offer
           && offer.cutOff()) {
-        dropBack(offer);
+        dropBack(offerAfterCut(offer, spans, deadline));
       }
     }
     long beforeMerge = stamp == 0 ? beforeMergeUnderWay(deadline) : 0;
@@ -364,12 +406,16 @@ public final class WeakSnapshot implements Snapshot {
     boolean fenced = takenAt == 0 || fallback < floor.stamp();
     // Another run can begin at the older stamp, so waiting would only use up its time.
     boolean wentTooFar = hasRead && !usable && offer.stamp() != 0 && fallback < stamp;
+    if (offer.cutOff() && wentTooFar) {
+      fallbacks.noteInterruption(reader());
+    }
     if (offer.cutOff() && (wentTooFar || (freshOnly && !(usable && fresh && !fenced)))) {
       throw CUT_OFF.because("this node is cut off from every replica that is fresh enough");
     } else if (!usable || !(offer.cutOff() || (fresh && !fenced))) {
       return false;
     }
     droppedBack = true;
+    leavesOutShards = offer.leavesOutShards();
     if (!fresh) {
       age.markStale();
     }

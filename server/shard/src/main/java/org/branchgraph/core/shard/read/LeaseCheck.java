@@ -12,6 +12,10 @@ import org.branchgraph.core.runtime.Lane;
  * though it goes on closing stamps.
  */
 public final class LeaseCheck {
+  /** It tells the refusal from others of its kind, for which older releases know no other. */
+  private static final String REASON =
+      "a shard serves no fresh reads, since its node has not heard the catalog for ten minutes, or since its start; see `branchgraph status`";
+
   private final NodeLease lease;
   private final Lane lane;
   private long closedBeforeOpening;
@@ -40,19 +44,19 @@ public final class LeaseCheck {
   /** For a leader that claims to have every acknowledged commit. */
   public void requireHeld() {
     if (!isHeld()) {
-      throw refusal(LOCKED);
+      throw LOCKED.because(REASON);
     }
   }
 
   /** A follower sends the reader on, since another replica's node may have a lease. */
   void requireCovered(long stamp, boolean leads) {
     if (limit(stamp) < stamp) {
-      throw refusal(leads ? LOCKED : WRONG_REPLICA);
+      throw (leads ? LOCKED : WRONG_REPLICA).because(REASON);
     }
   }
 
-  private static Failure refusal(Failure.Kind kind) {
-    return kind.because(
-        "a shard serves no fresh reads, since its node has not heard the catalog for ten minutes, or since its start; see `branchgraph status`");
+  /** Whether the shard has a leader, which lacks only its lease. */
+  public static boolean isLeadersRefusal(Failure failure) {
+    return failure.kind() == LOCKED && REASON.equals(failure.getMessage());
   }
 }

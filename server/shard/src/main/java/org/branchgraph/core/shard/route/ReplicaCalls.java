@@ -10,6 +10,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.read.LeaseCheck;
 import org.branchgraph.core.shard.route.Router.Patience;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,7 @@ final class ReplicaCalls {
     private int round;
     private int underWay;
     private @Nullable Failure lastFailure;
+    private @Nullable Failure lackOfLease;
 
     Call(
         int shard,
@@ -96,6 +98,9 @@ final class ReplicaCalls {
         return true;
       } else if (!untried.isEmpty()) {
         return sendToOneOf(untried, round > 0);
+      } else if (lackOfLease != null && patience == Patience.IMPATIENT) {
+        result.fail(lackOfLease);
+        return true;
       }
       boolean leaderless = feedback.leadership(shard).confirmed(lane.nanos()) == null;
       if (leaderless) {
@@ -215,6 +220,9 @@ final class ReplicaCalls {
         return;
       }
       lastFailure = failure;
+      if (failure != null && LeaseCheck.isLeadersRefusal(failure)) {
+        lackOfLease = failure;
+      }
       if (failure == null) {
         succeed(peer, reply.await());
       } else if (!Feedback.isWorthRepeating(failure)) {

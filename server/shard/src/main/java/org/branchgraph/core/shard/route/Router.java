@@ -48,7 +48,7 @@ public final class Router {
   /** How a call that any replica can serve deals with trouble. */
   public enum Patience {
     PATIENT,
-    /** Gives up once all have failed, unless the shard has a leader within reach. */
+    /** Gives up once all have failed, unless the shard has a leader with a lease within reach. */
     IMPATIENT,
     /** Patient, and asks a second replica if the first is late and the request is small. */
     HEDGED,
