@@ -272,6 +272,11 @@ class CommitLeaseTest {
           assertThat(world.lane().on(rpc.lane(), ask).await().getWarming())
               .as("unwilling to lead, for lack of a lease")
               .isTrue();
+
+          ErrorCode refusal = codeOf(scene::writeApart);
+          SimBranch main = scene.cluster.client(scene.cluster.leaderOf(0)).branch("main");
+          long n = main.read(tx -> tx.number(scene.id, "n"));
+          assertThat(refusal != null || n == 2).as("refused, or kept").isTrue();
         });
   }
 
