@@ -33,10 +33,14 @@ record BulkDeletion(
   private static final int BRANCHES_MAX = 20_000;
   private static final int REMINDERS_PER_UPDATE = 2000;
 
+  /** For its guards and rows, which the call holds while it waits for the catalog. */
+  private static final int BYTES_PER_NAME = 1 << 10;
+
   DeletedBranches run(Deadline deadline) {
     if (request.getNamesCount() > BRANCHES_MAX) {
       throw INVALID_ARGUMENT.because("one call may delete 20,000 branches; use several");
     }
+    deadline.account().reserve((long) request.getNamesCount() * BYTES_PER_NAME, deadline);
     Lifecycle lifecycle = new Lifecycle(catalog, clock, router);
     ClientChange change = ClientChange.of(caller.token(), request, catalog, clock, deadline);
     Receipt receipt =

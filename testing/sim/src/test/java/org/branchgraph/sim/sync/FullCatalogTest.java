@@ -15,6 +15,7 @@ import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchRulesGrpc;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.ChangeRuleRequest;
+import org.branchgraph.api.DeleteBranchesRequest;
 import org.branchgraph.api.ForkRequest;
 import org.branchgraph.api.LabelSet;
 import org.branchgraph.api.MergeRequest;
@@ -159,6 +160,21 @@ class FullCatalogTest {
   }
 
   @Test
+  void aDeletionDrawsForEachNameThatItIsGiven() {
+    Seeds.run(
+        1,
+        world -> {
+          Site site = new Site(world, SPEC);
+          site.restartWithHeap(HEAP_BYTES);
+          fork(site, "s", 10, Map.of());
+
+          assertThatThrownBy(() -> deleteFirst(site, 12_000))
+              .hasMessageContaining("a node with this heap has for one request");
+          assertThat(deleteFirst(site, 2000)).isEqualTo(10);
+        });
+  }
+
+  @Test
   void setsThatWaitForTheirBaseStopAtTheLimitAndCanBeGivenUp() {
     Pair.play(
         1,
@@ -189,6 +205,7 @@ class FullCatalogTest {
           fill(pair.target, Filling.RULES);
           fork(pair.source, "s", 50, MANY_LABELS);
 
+          assertThatThrownBy(() -> pair.sync(0, "*")).hasMessageContaining("the catalog is full");
           assertThatThrownBy(() -> pair.sync(0, "*")).hasMessageContaining("the catalog is full");
           pair.sync(0, "main");
           for (int i = 0; i < 50; i++) {
@@ -239,6 +256,12 @@ class FullCatalogTest {
 
   private static void merge(Site site, MergeRequest.Builder request) {
     site.client.call(MergesGrpc.getMergeMethod(), request.build());
+  }
+
+  private static int deleteFirst(Site site, int count) {
+    var request = DeleteBranchesRequest.newBuilder();
+    IntStream.range(0, count).forEach(i -> request.addNames("s" + i));
+    return site.client.call(BranchesGrpc.getDeleteBranchesMethod(), request.build()).getCount();
   }
 
   private static void undelete(Site site, String name) {
