@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.branchgraph.client.Link;
 import org.branchgraph.files.scratch.Fact;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Faults that lie far down in a file, or in a file that is no table. */
@@ -112,6 +113,13 @@ class LateFaultsTest extends RiverTables {
     options.entities = files("id,name\nmill,old\ndam,county\nweir,kent\n");
     assertThat(graph.load(options, Long.MAX_VALUE)).isEqualTo(3);
     assertThat(graph.entities.get("dam").props()).containsEntry("name", "county");
+  }
+
+  @Test
+  @KnownIssue(cause = "such a header has the bytes of a row", failsWith = "the refusal")
+  void aSecondHeaderThatLooksLikeTheRowsIsRefused() throws IOException {
+    options.entities = files("id,name\nmill,old\ndam,county\nweir,kent\n");
+    assertThat(catchThrowable(() -> graph.load(options, 0))).as("the refusal").isNotNull();
   }
 
   @Test

@@ -17,6 +17,7 @@ import org.branchgraph.api.Problem;
 import org.branchgraph.core.transaction.session.Surroundings;
 import org.branchgraph.core.transaction.snapshot.Fallbacks;
 import org.branchgraph.server.Address;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 
@@ -118,6 +119,27 @@ class RoutingTest {
 
   @Test
   void aDriverThatTheOtherSideHasTurnedAwayIsServedHere() {
+    beTurnedAwayByTheOtherSide();
+
+    // Bolt does not say why it came back, and to refuse it too would leave it no node.
+    assertThat(near.hasUntriedNodes(WEAK_READ, LACKS_SOME)).isFalse();
+    assertThatNoException().isThrownBy(() -> near.requireMayReadStale(WEAK_READ, LACKS_SOME));
+  }
+
+  @Test
+  @KnownIssue(
+      cause =
+          "a driver drops a node that refuses strong work, and that counts as tried for weak work",
+      failsWith = "an old snapshot is still refused")
+  void aRefusalOfStrongWorkDoesNotEndTheSearchForAFreshSnapshot() {
+    beTurnedAwayByTheOtherSide();
+
+    assertThat(near.hasUntriedNodes(WEAK_READ, LACKS_SOME))
+        .as("an old snapshot is still refused")
+        .isTrue();
+  }
+
+  private void beTurnedAwayByTheOtherSide() {
     refuse(WEAK_READ);
     assertThat(nodesFor("READ", near.table(STRONG_READ, LACKS_SOME, List.of())))
         .isEqualTo(only(FAR));
@@ -131,10 +153,6 @@ class RoutingTest {
         break;
       }
     }
-
-    // Bolt does not say why it came back, and to refuse it too would leave it no node.
-    assertThat(near.hasUntriedNodes(WEAK_READ, LACKS_SOME)).isFalse();
-    assertThatNoException().isThrownBy(() -> near.requireMayReadStale(WEAK_READ, LACKS_SOME));
   }
 
   private void refuse(Terms terms) {

@@ -21,6 +21,7 @@ import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.world.World;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -196,6 +197,28 @@ class CopiesWithoutRoomTest {
 
           awaitSettled(cluster, status -> node(status, "n2").getReplicas() > 0);
           assertThat(entities(cluster.client(node).branch("main"))).isEqualTo(202);
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "nothing shows that the cluster holds all that the distrusted data holds",
+      failsWith = "in vain for: room")
+  void distrustedDataThatAHealthyMajorityHoldsMakesWayForTheRefill() {
+    Seeds.run(
+        1,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SPEC);
+          create(cluster.client().branch("main"), "e", 200);
+          SimNode node = cluster.node(2);
+          node.host().distrust();
+          node.host().folder().setUsableBytes(10);
+          node.start();
+
+          world.await("room", 60_000, () -> !node.host().setAside().holdsDistrustedData());
+          node.host().folder().setUsableBytes(Long.MAX_VALUE);
+
+          awaitSettled(cluster, status -> node(status, "n2").getReplicas() > 0);
         });
   }
 

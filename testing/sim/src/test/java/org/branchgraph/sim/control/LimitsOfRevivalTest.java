@@ -7,6 +7,7 @@ import static org.branchgraph.sim.client.ClientError.codeOf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.RevivalList;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
@@ -14,6 +15,7 @@ import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** What a revival still loses, brings back or refuses. */
@@ -67,6 +69,60 @@ class LimitsOfRevivalTest {
           assertThatThrownBy(() -> Checks.entities(main)).hasMessageContaining("quarantined");
           admin.accept("main");
           assertThat(Checks.entities(main)).isEqualTo(2);
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a majority cannot tell a revival from a dead minority",
+      failsWith = "the acknowledged commit")
+  void lostNodesThatWereOnlyCutOffAcknowledgeNothingThatIsSetAside() {
+    Seeds.runUntilOneFails(
+        6,
+        world -> {
+          SimCluster cluster = Outages.filled(world, 3);
+          SimNode survivor = cluster.node(0);
+          cluster.isolate(List.of(survivor));
+          world.sleep(10_000);
+          Admin.at(cluster, survivor).reviveAndAccept(cluster.nodes().subList(1, 3));
+
+          ErrorCode refusal =
+              codeOf(() -> Checks.create(cluster.client(cluster.node(1)).branch("main"), "new", 1));
+          world.network().heal();
+          world.sleep(30_000);
+
+          assertThat(Checks.entities(cluster.client(survivor).branch("main")))
+              .as("the acknowledged commit")
+              .isEqualTo(refusal == null ? 32 : 31);
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "the survivor cannot tell which of its last entries were committed",
+      failsWith = "what the majority had dropped")
+  void anEntryThatNeverCommittedDoesNotComeBack() {
+    Seeds.runUntilOneFails(
+        6,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3).withShards(1, 1));
+          world.sleep(5000);
+          SimNode survivor = cluster.leaderOf(1);
+          List<SimNode> lost = cluster.nodes().stream().filter(node -> node != survivor).toList();
+          SimTransaction dropped = cluster.client(survivor).branch("main").strong();
+          dropped.get("root");
+          dropped.create("dropped", "T", Map.of());
+          cluster.isolate(List.of(survivor));
+          assertThat(codeOf(dropped::commit)).isNotNull();
+          assertThat(Checks.entities(cluster.client(lost.getFirst()).branch("main"))).isOne();
+          lost.forEach(SimNode::crash);
+          world.network().heal();
+
+          Admin.at(cluster, survivor).reviveAndAccept(lost);
+
+          assertThat(Checks.entities(cluster.client().branch("main")))
+              .as("what the majority had dropped")
+              .isOne();
         });
   }
 

@@ -21,6 +21,7 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.world.World;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,6 +60,27 @@ class UnseenRollbacksTest {
 
           assertThatThrownBy(() -> Checks.entities(cluster.client().branch("main")))
               .hasMessageContaining("quarantined");
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a rollback that leaves the seal whole looks like a restart",
+      failsWith = "the acknowledged commit")
+  void aCommitOutlastsARollbackUnderAWholeSealWhileItsOtherHolderIsSilent() {
+    Seeds.runUntilOneFails(
+        6,
+        world -> {
+          SimCluster cluster = rolledBackBesideADeadWitness(world);
+          cluster.node(0).host().folder().renew();
+          startTheOthers(cluster);
+
+          // A refusal is right too.
+          codeOf(
+              () ->
+                  assertThat(Checks.entities(cluster.client().branch("main")))
+                      .as("the acknowledged commit")
+                      .isEqualTo(2));
         });
   }
 

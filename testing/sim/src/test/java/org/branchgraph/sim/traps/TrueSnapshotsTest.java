@@ -30,6 +30,7 @@ import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.Frames;
 import org.branchgraph.sim.world.SimNetwork.Tap;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A snapshot is what its stamp, its age or its time says. */
@@ -178,6 +179,36 @@ class TrueSnapshotsTest {
   @Test
   void aBoltDriverThatWasConnectedBeforeTheSuspensionIsToldThatItsSnapshotIsOld() {
     Stage.play(stage -> readAfterSuspension(stage, Client.BOLT));
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "no clock and no message shows the suspension",
+      failsWith = "the snapshot's age")
+  void aClientThatWasSuspendedWithItsNodeIsToldTheTrueAge() {
+    Seeds.runUntilOneFails(
+        6,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+          SimNode node = cluster.node(2);
+          world.sleep(5000);
+          SimBranch reader = cluster.client(node).branch("main");
+          reader.weak().get("root");
+          reader.weak().heardLate(60_000);
+          cluster.isolate(List.of(node));
+          Promise<Done> resumed =
+              world.start(() -> Objects.requireNonNull(node.host().process()).suspend(60_000));
+          world.sleep(5000);
+          SimBranch elsewhere = cluster.client(cluster.node(0)).branch("main");
+          elsewhere.write(tx -> tx.create("missed", "T", Map.of()));
+          node.host().setClockError(-60_000);
+          resumed.await();
+
+          SimTransaction read = reader.weak();
+          if (codeOf(() -> read.get("root")) == null) {
+            assertThat(read.snapshotAgeMillis()).as("the snapshot's age").isGreaterThan(40_000);
+          }
+        });
   }
 
   private enum Client {
