@@ -6,7 +6,7 @@
 
 **Cause.** `ResultRow` sorted every list and hashed numbers by their text. `CycleSearch` left out the link's key.
 
-**Fix.** Values are equal as `=` has it, and a link is new if its key is. Only a column that the query collects from unsorted rows has no order, which `StoredQueries` reads from its syntax.
+**Fix.** Values are equal as `=` has it, and a link is new if its key is. Only a list that the query collects has no order, which is read from its syntax, at first [too narrowly](rule-refuses-a-collected-list.md).
 
 **What failed.** The first fix kept the order of all lists of plain values. But the outcome's entities are met in another order than stored ones, so `collect(g.n)` made an old violation look new.
 

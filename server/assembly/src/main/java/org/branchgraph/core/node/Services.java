@@ -156,6 +156,6 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
 
   private RuleChecker rules() {
     return new RuleChecker(
-        gateway.transactions(), gateway.queries(), gateway.heap(), StoredQueries::unorderedColumns);
+        gateway.transactions(), gateway.queries(), gateway.heap(), StoredQueries::unorderedLevels);
   }
 }

@@ -50,17 +50,17 @@ class RulesTest {
           Rule.newBuilder().setName("loops").setAcyclic("to").build(),
           query("sinks", "MATCH (:Gauge)-[l:to]->(:Gauge) RETURN l"));
 
-  private static Rule query(String name, String text) {
+  static Rule query(String name, String text) {
     return Rule.newBuilder().setName(name).setQuery(text).build();
   }
 
-  private static void create(Colleagues team, String user, String branch, Rule rule) {
+  static void create(Colleagues team, String user, String branch, Rule rule) {
     var request = ChangeRuleRequest.newBuilder().setBranch(branch).setCreate(rule);
     team.call(
         user, BranchRulesGrpc.getChangeRuleMethod(), request.setRequestId(team.newId()).build());
   }
 
-  private static Colleagues withRules(Site site, String branch) {
+  static Colleagues withRules(Site site, String branch) {
     Colleagues team = new Colleagues(site);
     RULES.forEach(rule -> create(team, ADMIN, branch, rule));
     return team;
@@ -334,6 +334,59 @@ class RulesTest {
   }
 
   @Test
+  void aCollectedListHasNoOrderWhereverItEndsUp() {
+    List<String> endings =
+        List.of(
+            "RETURN {numbers: collect(g.n)}",
+            "WITH collect(g.n) AS l RETURN l[..10]",
+            "WITH g ORDER BY g.code RETURN collect(g.n)",
+            "RETURN [1, collect(g.n)]",
+            "WITH g.code AS code, collect(g.n) AS l RETURN collect({code: code, numbers: l})",
+            "WITH collect(g.n) AS l UNWIND [l] AS again RETURN again",
+            "WITH collect(g) AS l RETURN reduce(sum = [], x IN l | sum + x.n)",
+            "WITH collect(g) AS l RETURN CASE size(l) WHEN 2 THEN [x IN l | x.n] END",
+            "RETURN g, COLLECT { MATCH (h:Gauge) RETURN h.n ORDER BY h.code }",
+            "CALL () { MATCH (h:Gauge) RETURN collect(h.n) AS l } RETURN g, l",
+            "RETURN [0] AS l UNION MATCH (g:Gauge) RETURN collect(g.n) AS l");
+    Site.play(
+        1,
+        site -> {
+          String twins = "CREATE (:Gauge {code: 1, n: 1}), (:Gauge {code: 1, n: 2})";
+          List<String> refused = new ArrayList<>();
+          for (String ending : endings) {
+            Rule rule = query("groups", "MATCH (g:Gauge) " + ending);
+            for (int edited : List.of(1, 2)) {
+              String edit = "MATCH (g:Gauge {n: %s}) SET g.note = 'dry'".formatted(edited);
+              refusing(site, rule, twins, edit).forEach(_ -> refused.add(ending));
+            }
+          }
+          assertThat(refused).isEmpty();
+        });
+  }
+
+  @Test
+  void aStoredListKeepsItsOrderBesideACollectedOne() {
+    List<String> endings =
+        List.of(
+            "RETURN collect(g.at)",
+            "RETURN g.at, collect(g)",
+            "RETURN collect({stages: g.at})",
+            "WITH collect(g) AS l UNWIND l AS each RETURN each.at",
+            "WITH collect(g) AS l RETURN [x IN l | x.at]");
+    Site.play(
+        1,
+        site -> {
+          for (String ending : endings) {
+            Rule rule = query("rising", "MATCH (g:Gauge) " + ending);
+            String change = "MATCH (g:Gauge) SET g.at = [2, 1, 3]";
+            assertThat(refusing(site, rule, "CREATE (:Gauge {at: [3, 1, 2]})", change))
+                .as(ending)
+                .containsExactly("rising");
+          }
+        });
+  }
+
+  @Test
   void aNewLinkBesideOneOnACycleIsRefused() {
     Site.play(
         1,
@@ -348,7 +401,7 @@ class RulesTest {
   }
 
   /** Runs a large merge of {@code work}, and meanwhile the other work after so long. */
-  private static MergeResult mergeBeside(Site site, long millis, Runnable other) {
+  static MergeResult mergeBeside(Site site, long millis, Runnable other) {
     Merges merges = new Merges(site);
     var request =
         merges.request("work", "main").setPieceRecords(2).setPrefer(MergeRequest.Side.SOURCE);
@@ -364,7 +417,7 @@ class RulesTest {
     return 100 + 250 * (site.world.seed() % 6);
   }
 
-  private static void assertAddsNoViolation(Site site, MergeResult merge) {
+  static void assertAddsNoViolation(Site site, MergeResult merge) {
     if (merge.getStamp() != 0) {
       Graph before = Site.graph(site.branch("main").at(merge.getStamp() - 1));
       Graph after = Site.graph(site.branch("main").at(merge.getStamp()));
@@ -373,6 +426,10 @@ class RulesTest {
   }
 
   private static void forkWithBulk(Site site) {
+    forkWithBulk(site, 100);
+  }
+
+  static void forkWithBulk(Site site, int entities) {
     for (String id : IDS.subList(0, 4)) {
       site.branch("main")
           .write(
@@ -385,7 +442,7 @@ class RulesTest {
     site.branch("main").write(tx -> tx.link("e1", "to", "e2"));
     site.branch("main").write(tx -> tx.link("e3", "to", "e0"));
     site.branch("main").fork("work");
-    site.populate("work", "r", 100);
+    site.populate("work", "r", entities);
   }
 
   @Test

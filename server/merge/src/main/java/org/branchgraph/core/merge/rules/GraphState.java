@@ -5,7 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.branchgraph.api.Datum;
 import org.branchgraph.api.Query;
@@ -75,7 +75,7 @@ final class GraphState implements AutoCloseable {
     }
   }
 
-  void rows(Query query, Set<String> unordered, Consumer<ResultRow> visitor) {
+  void rows(Query query, Map<String, Integer> unordered, Consumer<ResultRow> visitor) {
     List<String> columns = new ArrayList<>();
     pages(
         query,

@@ -10,7 +10,6 @@ import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import org.branchgraph.api.Datum;
@@ -25,7 +24,7 @@ final class ResultRow {
   static final int BYTES_PER_HASH = 150;
 
   private final List<String> columns;
-  private final Set<String> unordered;
+  private final Map<String, Integer> unordered;
   private final List<Datum> values = new ArrayList<>();
 
   /** With one form for all numbers that are equal. */
@@ -34,7 +33,7 @@ final class ResultRow {
   private String id = "";
 
   /** Takes a value for each column from the data. */
-  ResultRow(Iterator<Datum> data, List<String> columns, Set<String> unordered) {
+  ResultRow(Iterator<Datum> data, List<String> columns, Map<String, Integer> unordered) {
     this.columns = columns;
     this.unordered = unordered;
     canonical = row(Iterators.transform(data, this::noted));
@@ -50,7 +49,7 @@ final class ResultRow {
 
   private String row(Iterator<Datum> data) {
     StringJoiner row = new StringJoiner(", ");
-    columns.forEach(column -> row.add(take(data, unordered.contains(column))));
+    columns.forEach(column -> row.add(take(data, unordered.getOrDefault(column, 0))));
     return row.toString();
   }
 
@@ -67,15 +66,15 @@ final class ResultRow {
     return Hashing.sha256().hashString(canonical, UTF_8);
   }
 
-  private List<String> take(Iterator<Datum> data, int count) {
+  private List<String> takeSeveral(Iterator<Datum> data, int count, int unorderedLevels) {
     List<String> texts = new ArrayList<>();
     while (texts.size() < count) {
-      texts.add(take(data, false));
+      texts.add(take(data, unorderedLevels));
     }
     return texts;
   }
 
-  private String take(Iterator<Datum> data, boolean isUnordered) {
+  private String take(Iterator<Datum> data, int unorderedLevels) {
     Datum datum = data.next();
     return switch (datum.getKindCase()) {
       case KIND_NOT_SET -> "null";
@@ -86,19 +85,22 @@ final class ResultRow {
       case DATA -> "0x" + HexFormat.of().formatHex(datum.getData().toByteArray());
       case ENTITY -> entity(datum.getEntity().getId());
       case LINK -> link(datum.getLink());
-      case PATH -> String.join(" ", take(data, 2 * datum.getPath() + 1));
-      case LIST -> list(data, datum.getList(), isUnordered);
+      case PATH -> String.join(" ", takeSeveral(data, 2 * datum.getPath() + 1, 0));
+      case LIST -> list(data, datum.getList(), unorderedLevels);
       case MAP -> {
         Map<String, String> map = new TreeMap<>();
-        datum.getMap().getKeysList().forEach(key -> map.put(quoted(key), take(data, false)));
+        datum
+            .getMap()
+            .getKeysList()
+            .forEach(key -> map.put(quoted(key), take(data, unorderedLevels)));
         yield map.toString();
       }
     };
   }
 
-  private String list(Iterator<Datum> data, int size, boolean isUnordered) {
-    List<String> items = take(data, size);
-    return (isUnordered ? items.stream().sorted().toList() : items).toString();
+  private String list(Iterator<Datum> data, int size, int unorderedLevels) {
+    List<String> items = takeSeveral(data, size, unorderedLevels - 1);
+    return (unorderedLevels > 0 ? items.stream().sorted().toList() : items).toString();
   }
 
   private String entity(String name) {

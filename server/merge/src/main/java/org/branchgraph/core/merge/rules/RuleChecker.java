@@ -8,7 +8,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.hash.HashCode;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import org.branchgraph.api.Begin;
@@ -35,13 +35,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds what breaks rules. A rule that cannot be evaluated counts as broken.
  *
- * @param unorderedColumns of a query's text, those whose lists have no order of their own
+ * @param unorderedLevels of a query's text: for each column, how many levels of nested lists have
+ *     no order of their own
  */
 public record RuleChecker(
     Transactions transactions,
     QueryEngine.Factory engines,
     HeapBudget heap,
-    BiFunction<String, Deadline, Set<String>> unorderedColumns) {
+    BiFunction<String, Deadline, Map<String, Integer>> unorderedLevels) {
   private static final int LISTED_PER_RULE = 100;
   private static final int EXAMPLE_LENGTH_MAX = 400;
 
@@ -178,7 +179,7 @@ public record RuleChecker(
       @Nullable GraphState after,
       Account memory,
       Findings findings) {
-    Set<String> unordered = unorderedColumns.apply(query.getText(), before.deadline());
+    Map<String, Integer> unordered = unorderedLevels.apply(query.getText(), before.deadline());
     if (after == null) {
       before.rows(query, unordered, row -> findings.add(row.id(), row.text()));
       return;
