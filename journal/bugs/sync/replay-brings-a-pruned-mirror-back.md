@@ -12,4 +12,4 @@
 
 **What remains.** The note goes when the pruned layer is erased, a retention later. A file that is replayed after that loads as a new mirror. Keeping notes for good would grow the catalog by every fork of every night.
 
-**Test.** `PrunedMirrorTest`.
+**Test.** `PrunedMirrorTest`. Its `norDoesOne…` shows what remains, and is expected to fail.

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.branchgraph.pump.Mirroring;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +31,26 @@ class PrunedMirrorTest {
           assertThat(pair.target.branchNames()).doesNotContain("origin/wet");
           assertThat(new Names(pair.target).undelete("origin/wet")).isNull();
           assertThat(pair.target.digest("origin/wet")).isEqualTo(last);
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "the partner forgets a pruned mirror after a retention",
+      failsWith = "not to contain.*origin/wet")
+  void norDoesOneThatIsReplayedARetentionLater() {
+    Pair.play(
+        1,
+        SPEC.withRetention(10_000),
+        pair -> {
+          List<ByteString> files = applyAndMoveOn(pair, false);
+          deleteAndPrune(pair);
+          pair.world.sleep(600_000);
+          pair.target.age();
+
+          pair.apply(files);
+
+          assertThat(pair.target.branchNames()).doesNotContain("origin/wet");
         });
   }
 

@@ -363,6 +363,35 @@ class ReviewTest {
         });
   }
 
+  @Test
+  @KnownIssue(
+      cause = "only 32 past bases of two branches are pinned",
+      failsWith = "from-fork-point")
+  void aReadableStampKeepsItsBaseThroughManyUpdates() {
+    Seeds.run(
+        1,
+        world -> {
+          Site site = new Site(world, SimSpec.of(1).withRetention(600_000));
+          Colleagues team = new Colleagues(site);
+          site.branch("main").fork("wet");
+          long[] updates = new long[40];
+          for (int i = 0; i < updates.length; i++) {
+            updates[i] = set(team, "pete", "main", "depth", i);
+          }
+          world.sleep(400_000);
+          team.merge("olga", team.request("main@" + updates[0], "wet"));
+          long reviewed = set(team, "ruth", "wet", "area", 1);
+          for (int i = 1; i < updates.length; i++) {
+            team.merge("olga", team.request("main@" + updates[i], "wet"));
+            world.sleep(1000);
+          }
+          world.sleep(300_000);
+          site.client.collect(false);
+          assertThat(team.merge("olga", team.request("wet@" + reviewed, "main")).getEntities())
+              .isOne();
+        });
+  }
+
   private static Reviewed mergeAsReviewed(Site site, String source, String target) {
     Reviewed review = Reviewed.of(site, source, target);
     review.assertIsWhatWasMerged(
