@@ -68,6 +68,9 @@ public final class LargeMerge {
   /** Rules that take longer do not hold the target's writers, unless the outcome is in question. */
   private static final long QUICK_RULES = 3 * Stamps.SECOND;
 
+  /** If the outcome changes during so many, slow rules hold the writers after all. */
+  private static final int OPEN_EVALUATIONS = 3;
+
   /**
    * @param holds whether the outcome is still right after the target's commits
    * @param refusal by the rules
@@ -294,17 +297,25 @@ public final class LargeMerge {
 
   /**
    * Evaluates the rules while the target is open, and again once it is frozen if anything has
-   * changed. Slow rules are spared that for plain commits, which they do not bind.
+   * changed. Slow rules are spared that for plain commits, which they do not bind, and are repeated
+   * for other changes while the target is still open, as long as that may help.
    */
   private Verdict freezeUnderRules(Merge merge, MergeResult result, OutcomeSpool spool) {
     if (!holdsUntil(landing.latest(), merge, spool) || !catchUp(merge, spool)) {
       return Verdict.OVERTAKEN;
     }
-    long began = clock.now();
-    if (judge(merge.restated(result), spool) instanceof MergeResult refusal) {
-      return new Verdict(true, refusal);
-    }
-    boolean areQuick = clock.now() - began <= QUICK_RULES;
+    boolean areQuick;
+    int evaluations = 0;
+    do {
+      long began = clock.now();
+      if (judge(merge.restated(result), spool) instanceof MergeResult refusal) {
+        return new Verdict(true, refusal);
+      }
+      areQuick = clock.now() - began <= QUICK_RULES;
+      if (!areQuick && !catchUp(merge, spool)) {
+        return Verdict.OVERTAKEN;
+      }
+    } while (!areQuick && hasUnjudgedMerge && ++evaluations < OPEN_EVALUATIONS);
     Verdict frozen = freeze(merge, spool);
     return frozen.holds() && (hasUnjudgedMerge || (hasUnjudgedCommit && areQuick))
         ? new Verdict(true, judge(merge.restated(result), spool))
