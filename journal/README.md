@@ -77,6 +77,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [large-commits](design/large-commits.md) | Booking room for a large commit on its replicas |
 | [client-backlog](design/client-backlog.md) | The queue of an overload stands in the client |
 | [client-shard-gate](design/client-shard-gate.md) | The client keeps a lost shard's calls back |
+| [counting-at-the-doors](design/counting-at-the-doors.md) | Counting memory at the doors |
 
 ## Replication
 
@@ -137,6 +138,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [who-and-how-much](design/who-and-how-much.md) | Commits' authors, branches' usage, and the last day's trouble |
 | [commit-lease](design/commit-lease.md) | Stopping the commits of nodes that are cut off from the catalog |
 | [revocation](design/revocation.md) | Revoking a token across a partition |
+| [one-way-to-go-on](design/one-way-to-go-on.md) | One way for a group to go on after it may have lost entries |
 
 ## Collection
 
@@ -181,6 +183,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [own-layer-hashes](design/own-layer-hashes.md) | Syncing a fork without looking up its parent |
 | [backup-repository](design/backup-repository.md) | A repository of backups, and pruning mirrors |
 | [backup-chains](design/backup-chains.md) | Backups that restore to exactly their own state |
+| [review-by-the-merges-code](design/review-by-the-merges-code.md) | The review is read by the merge's code |
 
 ## Clients and tools
 
@@ -201,6 +204,8 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [start-up](design/start-up.md) | Starting the command line sooner |
 | [constructors](design/constructors.md) | What a class is given, and one mechanism for each job |
 | [dates](design/dates.md) | Dates exist only within a query |
+| [ending-a-load](design/ending-a-load.md) | Who owns the end of a load |
+| [whole-files](design/whole-files.md) | Keeping files whole under every writer |
 
 ## Testing
 
@@ -263,6 +268,7 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | Area | Subject |
 | --- | --- |
 | [import](bugs/import/README.md) | Import and export of tables |
+| [files](bugs/files/README.md) | Files and arrays |
 | [clients](bugs/clients/README.md) | The Python and Java clients |
 | [commands](bugs/commands/README.md) | The command line and the ports |
 | [merge](bugs/merge/README.md) | Merge |

@@ -12,12 +12,14 @@
 | [deleted-wide-fork-read](deleted-wide-fork-read.md) | A deleted fork on two shards still served strong reads |
 | [empty-forks-take-the-image](empty-forks-take-the-image.md) | Forks of an empty past took the image from the night's forks |
 | [empty-list-of-writers-lifts-protection](empty-list-of-writers-lifts-protection.md) | `branch protect --writers ,` lifted the protection |
+| [ended-layer-answers-for-later-stamps](ended-layer-answers-for-later-stamps.md) | A replaced or deleted layer answered for stamps after its end |
 | [entity-log-misplaces-a-rebase](entity-log-misplaces-a-rebase.md) | An entity's log listed a rebase for the wrong entities |
 | [erased-branchs-id-drawn-again](erased-branchs-id-drawn-again.md) | Backups and partners took a new branch for an erased one with its id |
 | [expired-branch-takes-commits](expired-branch-takes-commits.md) | A branch took commits after its expiry had been seen |
 | [first-token-after-an-upgrade](first-token-after-an-upgrade.md) | An upgraded cluster kept the admin's token on its first host |
 | [first-token-on-a-host](first-token-on-a-host.md) | The first host kept the admin's token |
 | [fork-point-of-a-rebased-branch](fork-point-of-a-rebased-branch.md) | A rebased branch's fork point showed the replaced branch, and then expired |
+| [fork-points-of-a-chain](fork-points-of-a-chain.md) | Looking for many forks took the square of a chain's length |
 | [fork-without-root](fork-without-root.md) | A fork from before the founding had no root |
 | [former-holder-of-a-name](former-holder-of-a-name.md) | A cut-off node gave a name's former holder to any client |
 | [handle-dead-after-undelete](handle-dead-after-undelete.md) | The deleting client's handle stayed dead after an undeletion |
@@ -40,8 +42,8 @@
 | [quota-counts-pruned-records](quota-counts-pruned-records.md) | A user who deleted her entities stayed over her quota |
 | [quota-forgets-tags-at-a-rebase](quota-forgets-tags-at-a-rebase.md) | What tags kept stopped counting at a rebase |
 | [resumed-machine-keeps-a-token](resumed-machine-keeps-a-token.md) | A machine that resumes with its memory accepts a revoked token |
+| [retired-node-vouches-for-tokens](retired-node-vouches-for-tokens.md) | A rolled-back node accepted a revoked token on the word of a retired node |
 | [retired-nodes-key](retired-nodes-key.md) | A retired node's key stays that of a member |
 | [short-time-to-live](short-time-to-live.md) | A pause during a fork shortened its time to live |
 | [watch-skips-commits-before-a-rebase](watch-skips-commits-before-a-rebase.md) | A resumed watch skipped the commits before a rebase |
 | [work-outlasts-its-right](work-outlasts-its-right.md) | A merge that was denied still committed |
-| [fork-points-of-a-chain](fork-points-of-a-chain.md) | Looking for many forks took the square of a chain's length |

@@ -2,6 +2,7 @@
 
 | Entry | Bug |
 | --- | --- |
+| [arrow-schema-changes-values](arrow-schema-changes-values.md) | A cast to the user's Arrow schema changed values |
 | [backlog-outlives-its-deadline](backlog-outlives-its-deadline.md) | Calls that waited in the Java client outlived their timeout |
 | [bolt-after-a-suspension](bolt-after-a-suspension.md) | A connected Bolt driver read an old snapshot as fresh after its node was suspended |
 | [bolt-batch-crowds-itself-out](bolt-batch-crowds-itself-out.md) | An idle node refused a Bolt batch of 2 MB |
@@ -40,11 +41,13 @@
 | [file-read-with-the-wrong-size](file-read-with-the-wrong-size.md) | A large file was read as its note, or cut short, after its props were set |
 | [fork-after-two-nodes-hang](fork-after-two-nodes-hang.md) | A fork's outcome was unknown after two nodes hung and restarted |
 | [forked-child-hangs-on-transaction](forked-child-hangs-on-transaction.md) | A forked worker hung on its parent's open transaction |
+| [forked-workers-share-an-offset](forked-workers-share-an-offset.md) | Forked workers read garbled pages of a large result |
 | [frame-after-a-join](frame-after-a-join.md) | A joined frame turned integers among doubles into doubles |
 | [frame-compared-with-the-past](frame-compared-with-the-past.md) | A frame's double was stored as an integer that the entity no longer had |
 | [frame-judges-props-by-another-snapshot](frame-judges-props-by-another-snapshot.md) | A frame was refused for a prop that its own snapshot had |
 | [frame-loses-branch-names](frame-loses-branch-names.md) | The frame of a query on many branches could lose their names |
 | [frame-of-absent-prop](frame-of-absent-prop.md) | A frame refused a prop that only other rows had |
+| [frame-of-links-written-back](frame-of-links-written-back.md) | A frame of links that was written back changed them |
 | [frame-with-added-rows](frame-with-added-rows.md) | Adding rows of doubles to a frame turned its integers into doubles |
 | [frame-with-one-double](frame-with-one-double.md) | One double in a column of integers turned them all into doubles |
 | [gate-holds-a-sound-shard](gate-holds-a-sound-shard.md) | The shard gate held back calls for a sound shard |
@@ -53,6 +56,7 @@
 | [inherited-data-beyond-a-cut](inherited-data-beyond-a-cut.md) | A weak read waited for inherited data beyond a cut |
 | [inspector-blocks-callback](inspector-blocks-callback.md) | Java's inspector stalled the client from a callback |
 | [interrupt-leaks-connection](interrupt-leaks-connection.md) | Ctrl-C while a connection opened left it running |
+| [interrupted-result-drops-a-page](interrupted-result-drops-a-page.md) | After Ctrl-C, a result could silently lack a page |
 | [iterators-lose-their-database](iterators-lose-their-database.md) | `history` and `diff` lost their database |
 | [java-listing-misses-edits-after-frame](java-listing-misses-edits-after-frame.md) | Java's lazy listings missed the transaction's own edits after a frame |
 | [java-run-misses-wrapped-conflict](java-run-misses-wrapped-conflict.md) | Java's `run` did not retry a conflict that `join()` had wrapped |
@@ -88,7 +92,8 @@
 | [table-written-back-retypes](table-written-back-retypes.md) | One branch's rows of a table, written back, changed a number's type |
 | [tls-error-spreads](tls-error-spreads.md) | Under TLS, a dead node's error broke a Python program's other connections |
 | [weak-query-in-a-split](weak-query-in-a-split.md) | A weak query used up its timeout in a split of five nodes |
+| [wide-commits-close-a-sound-shards-gate](wide-commits-close-a-sound-shards-gate.md) | Commits that also needed a lost shard held up those of a sound one |
 | [worker-loses-commits-after-thread](worker-loses-commits-after-thread.md) | A pool's worker lost commits if another thread had used the pipeline first |
+| [worker-loses-its-sigterm](worker-loses-its-sigterm.md) | A Python worker could lose its SIGTERM |
 | [worker-misses-senders-commit](worker-misses-senders-commit.md) | A worker that was given the `Database` missed the sender's commits |
 | [write-frame-hides-unknown-pieces](write-frame-hides-unknown-pieces.md) | `write_frame` hid commits that landed later |
-| [worker-loses-its-sigterm](worker-loses-its-sigterm.md) | A Python worker could lose its SIGTERM |

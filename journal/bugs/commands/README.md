@@ -7,6 +7,7 @@
 | [control-characters-printed-raw](control-characters-printed-raw.md) | The command line printed line breaks and terminal escapes in names |
 | [digest-uses-first-tag](digest-uses-first-tag.md) | `digest --at TAG` of several branches used the first one's tag for all |
 | [export-in-parts-after-a-rebase](export-in-parts-after-a-rebase.md) | An export in parts could not go on after a rebase |
+| [formula-within-a-csv-cell](formula-within-a-csv-cell.md) | A query's CSV could run a formula, lose rows, or steer a terminal |
 | [half-closed-probe-unanswered](half-closed-probe-unanswered.md) | A probe that shut its side got no answer from `/health` |
 | [history-of-older-node-dated-1970](history-of-older-node-dated-1970.md) | The Python client dated an earlier release's revisions 1970 |
 | [http-forms-refused](http-forms-refused.md) | The HTTP port refused forms of request that 0.2.0 answered |
@@ -30,5 +31,6 @@
 | [torture-disk-faults-alone](torture-disk-faults-alone.md) | `torture` met disk faults one at a time |
 | [torture-records-reads-without-a-stamp](torture-records-reads-without-a-stamp.md) | Torture reported wrong snapshots on a branch of over 16 shards |
 | [up-options-and-stopping](up-options-and-stopping.md) | `up` kept options that had failed, and overlooked a stopping node |
+| [up-waits-for-a-load](up-waits-for-a-load.md) | `up` did not return while an import held `main` |
 | [url-becomes-local-folder](url-becomes-local-folder.md) | A backup to a URL wrote a local folder |
 | [usage-errors-exit-with-1](usage-errors-exit-with-1.md) | Usage errors that a command found itself exited with 1 |

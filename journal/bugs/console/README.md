@@ -6,6 +6,7 @@
 | [hint-offers-now](hint-offers-now.md) | The hint for a time offered "now", which was refused |
 | [histogram-misplaces-round-numbers](histogram-misplaces-round-numbers.md) | A histogram put round numbers into the bar below |
 | [outage-without-a-majority](outage-without-a-majority.md) | `status` omitted an outage that left no majority |
+| [plots-and-saved-files](plots-and-saved-files.md) | Plots, saved files and searches showed wrong values |
 | [right-to-left-values](right-to-left-values.md) | Arabic values changed places in the console |
 | [sorting-with-nan](sorting-with-nan.md) | The console sorted a column with NaN wrongly |
 | [usage-misses-commits](usage-misses-commits.md) | A branch's usage counted fewer commits than its log had |

@@ -9,22 +9,27 @@
 | [carriage-return-swallows-row](carriage-return-swallows-row.md) | A carriage return in a quoted last cell swallowed the next row |
 | [clients-undo-other-commits](clients-undo-other-commits.md) | A client's revert of an import's range undid others' commits within it |
 | [code-spelled-with-exponent](code-spelled-with-exponent.md) | `--text-column` made the code 12345678 into 1.2345678E7 |
+| [commands-wait-for-a-load-in-silence](commands-wait-for-a-load-in-silence.md) | Commands hung without a word while a load held one branch |
 | [comment-mark-taken-for-delimiter](comment-mark-taken-for-delimiter.md) | EPANET's comment marks were taken for delimiters, and whole rows became ids |
 | [comments-parsed-as-table](comments-parsed-as-table.md) | With `--comment`, a comment became the header or swallowed rows |
+| [commit-sees-rows-of-an-undone-load](commit-sees-rows-of-an-undone-load.md) | A large commit was acknowledged on rows of a load that was abandoned |
 | [correction-under-a-first-name](correction-under-a-first-name.md) | A correction under a table's first name forked the river |
 | [correction-under-a-second-name](correction-under-a-second-name.md) | A correction under a second given name forked the river |
 | [correction-under-another-name](correction-under-another-name.md) | A correction under another table's name forked a river |
 | [corrections-remove-each-others-link](corrections-remove-each-others-link.md) | Two corrections at once could each remove the link that the other listed |
+| [csv-of-a-query-read-back](csv-of-a-query-read-back.md) | Importing a query's CSV made a new entity and changed text |
 | [decimal-mark-of-another-file](decimal-mark-of-another-file.md) | Another file's decimal point made 1.240 into 1.24 |
 | [declared-double-guesses-the-mark](declared-double-guesses-the-mark.md) | A declared double is read with a point in a file that has decimal commas |
 | [declared-type-ignored-in-typed-files](declared-type-ignored-in-typed-files.md) | A declared type is ignored in Parquet and JSON |
 | [deleted-hub-stalls-an-import](deleted-hub-stalls-an-import.md) | An import that deleted a hub did not end |
 | [edited-link-with-a-hashed-key](edited-link-with-a-hashed-key.md) | An old import's link outlived its row once a program had changed its props |
+| [edited-parquet-export](edited-parquet-export.md) | An export in Parquet that another program had rewritten came back changed |
 | [empty-file-replaces-all-links](empty-file-replaces-all-links.md) | `--replace` with a file of links that has no bytes removes all links of the listed entities |
 | [encoding-garbles-utf8](encoding-garbles-utf8.md) | `--encoding` for one file garbled the others |
 | [end-loses-its-spelling](end-loses-its-spelling.md) | The end 2.10 was stored as 2.1, and its corrected row kept the old link |
 | [export-behind-a-link](export-behind-a-link.md) | An incomplete export behind a symbolic link was imported |
 | [export-keeps-earlier-parts](export-keeps-earlier-parts.md) | An export in fewer parts kept an earlier export's rows |
+| [failed-import-keeps-its-hold](failed-import-keeps-its-hold.md) | An import that had failed or died held its branch for 30 minutes |
 | [file-rewritten-with-its-time](file-rewritten-with-its-time.md) | A part missed a change that left the size and time of its file |
 | [files-differ-from-their-list](files-differ-from-their-list.md) | A table with leftover or missing parts was imported as whole |
 | [first-row-misjudged](first-row-misjudged.md) | A table's first row was dropped as a format row, or loaded although it held units |
@@ -51,6 +56,7 @@
 | [last-link-of-a-type](last-link-of-a-type.md) | `--replace-all` kept the last link of a type |
 | [links-saved-by-columns](links-saved-by-columns.md) | Links that were saved by columns joined every source to every target |
 | [live-prop-stops-an-import](live-prop-stops-an-import.md) | One prop that a live feed kept setting failed a whole import |
+| [load-commits-after-a-revocation](load-commits-after-a-revocation.md) | A load committed after `protect` or `token revoke` had returned |
 | [madrid-is-no-header](madrid-is-no-header.md) | The row of Madrid was refused as a second header |
 | [mark-shortens-the-message](mark-shortens-the-message.md) | An import refused a message just under the limit |
 | [missing-key-merges-links](missing-key-merges-links.md) | Parallel rows whose key was `NA` became one link |
@@ -74,6 +80,7 @@
 | [parts-assume-a-new-root](parts-assume-a-new-root.md) | An import in parts took `root` to be as in a new cluster |
 | [parts-have-rules-of-their-own](parts-have-rules-of-their-own.md) | An import in parts still had rules of its own |
 | [parts-mix-two-exports](parts-mix-two-exports.md) | The parts of an import loaded half each of two exports |
+| [parts-of-an-export-differ-in-type](parts-of-an-export-differ-in-type.md) | The files of an export in parts had different schemas |
 | [parts-override-each-other](parts-override-each-other.md) | A partitioned table lost all but the last row of an id |
 | [parts-pass-an-unknown-outlet](parts-pass-an-unknown-outlet.md) | An import in parts passed over an outlet that is no entity |
 | [parts-skip-a-cell-with-two-ends](parts-skip-a-cell-with-two-ends.md) | An import in parts cut a river at a cell with two ends |
@@ -87,8 +94,12 @@
 | [repeated-import-retypes-a-list](repeated-import-retypes-a-list.md) | Repeating an import changes a list such as `[1.5, 2]` |
 | [replacements-leave-both-files](replacements-leave-both-files.md) | Two imports with `--replace-all` left the rows of both files |
 | [replacements-remove-each-others-rows](replacements-remove-each-others-rows.md) | Two imports with `--replace-all` removed each other's rows |
+| [replica-that-missed-a-load-is-stuck](replica-that-missed-a-load-is-stuck.md) | A replica that missed a small load never caught up, and `status` was healthy |
+| [rerun-takes-an-old-commit-for-its-own](rerun-takes-an-old-commit-for-its-own.md) | An import that was undone and run again reported success, and wrote nothing |
 | [resumed-import-changes-types](resumed-import-changes-types.md) | A resumed import stored doubles where one run stores integers |
+| [resumed-parts-trust-marks-of-another-attempt](resumed-parts-trust-marks-of-another-attempt.md) | Parts skipped rows that were gone, and blamed the files |
 | [retyped-root](retyped-root.md) | An export with a retyped root was refused, while parts retyped it unasked |
+| [river-loaded-without-its-links](river-loaded-without-its-links.md) | A river that was loaded by files appeared without its links |
 | [river-row-without-its-prop](river-row-without-its-prop.md) | A corrected river row left its old link if the prop that named it was gone |
 | [river-takes-other-links](river-takes-other-links.md) | A river table took other tables' links and users' props for its own |
 | [row-numbers-change-the-case](row-numbers-change-the-case.md) | The hidden index of a pandas frame changes the case of all props |
@@ -110,8 +121,11 @@
 | [types-in-writers-metadata](types-in-writers-metadata.md) | Durations of Spark and fastparquet, and decimals of CockroachDB, loaded as other values |
 | [undo-leaves-the-first-run](undo-leaves-the-first-run.md) | Undoing a resumed import left what its first run wrote |
 | [undo-takes-other-commits](undo-takes-other-commits.md) | Undoing an import undid other users' commits |
+| [undone-load-goes-on-by-commits](undone-load-goes-on-by-commits.md) | An import whose load was abandoned or refused went on by commits |
+| [undone-load-leaves-its-content](undone-load-leaves-its-content.md) | An undone load left its files of content on the disk |
 | [unmatched-name-is-silent](unmatched-name-is-silent.md) | A line for `--remove-links` that matched no link was passed over in silence |
 | [values-of-real-writers](values-of-real-writers.md) | More values of fastparquet, DuckDB, Polars and pandas loaded as others |
 | [whole-double-replaces-a-code](whole-double-replaces-a-code.md) | A column of codes with a gap turns the stored codes into doubles |
 | [wide-csv-refused](wide-csv-refused.md) | A CSV of over 16,384 columns was refused with a false cause |
+| [wide-parquet-fills-the-heap](wide-parquet-fills-the-heap.md) | A Parquet file of 20 rows and 3,653 columns ran out of memory |
 | [wide-parquet-rows-fill-the-heap](wide-parquet-rows-fill-the-heap.md) | A Parquet table with a geometry for each reach ran `import` out of memory |

@@ -4,6 +4,7 @@
 | --- | --- |
 | [additions-that-share-a-key](additions-that-share-a-key.md) | A preference dropped an addition that only shared a key |
 | [adopted-link-resists-removal](adopted-link-resists-removal.md) | An adopted link resisted its removal in a merge |
+| [advice-drops-the-selection](advice-drops-the-selection.md) | The advice of a limited diff merged everything |
 | [base-erased-under-a-merge](base-erased-under-a-merge.md) | A merge whose base was erased under it said that "the branch was deleted" |
 | [base-of-a-third-branch-is-not-synced](base-of-a-third-branch-is-not-synced.md) | Merges on a partner were refused for want of a third branch's snapshot |
 | [busy-record-stops-merge-and-check](busy-record-stops-merge-and-check.md) | One often-written prop stopped merges and `check` |
@@ -13,6 +14,7 @@
 | [copy-keeps-an-earlier-entity](copy-keeps-an-earlier-entity.md) | A copy merged the content of an earlier entity of the same id |
 | [copy-takes-a-reset-for-a-sweep](copy-takes-a-reset-for-a-sweep.md) | A copy took a reset for a sweep, and a merge lost one of its bases |
 | [dead-entity-decides-between-namesakes](dead-entity-decides-between-namesakes.md) | An entity that was collected long ago decided merges of its namesakes |
+| [delete-by-label-meets-main](delete-by-label-meets-main.md) | `branch delete '*' -l …` failed if `main` had the label |
 | [deleted-or-collected](deleted-or-collected.md) | A merge cannot always tell an old deletion from a collection |
 | [deleted-remains-pass-for-pruned](deleted-remains-pass-for-pruned.md) | The deletion of a collected entity passed for the pruning of its remains |
 | [draft-of-a-protected-branch](draft-of-a-protected-branch.md) | The draft of a protected branch had no protection |
@@ -38,6 +40,7 @@
 | [merge-starves-on-busy-target](merge-starves-on-busy-target.md) | A small merge into a busy branch never ended |
 | [merge-waits-for-dead-opposite](merge-waits-for-dead-opposite.md) | A merge waited minutes behind an opposite one whose node had died |
 | [merge-without-room](merge-without-room.md) | A large merge without room held its target for good |
+| [note-closes-a-gap-before-it](note-closes-a-gap-before-it.md) | A merge left out an author, and called the list whole |
 | [old-backup-of-a-fork-loses-collected](old-backup-of-a-fork-loses-collected.md) | What a fork had collected since an old backup passed for deleted |
 | [older-base-hides-a-conflict](older-base-hides-a-conflict.md) | After an accepted quarantine, a merge took an older base in silence |
 | [partial-merge-passes-for-deletion](partial-merge-passes-for-deletion.md) | What a revival lost of a merge passed for deleted |
@@ -45,6 +48,7 @@
 | [preference-removes-link-and-replacement](preference-removes-link-and-replacement.md) | A preference removed a link together with its replacement |
 | [props-contradict-the-route](props-contradict-the-route.md) | A settled route left props that contradicted its link |
 | [reach-without-table-or-props](reach-without-table-or-props.md) | An old reach kept both links if its props named neither |
+| [readable-stamp-without-its-base](readable-stamp-without-its-base.md) | A snapshot could be read, but not merged |
 | [rebase-and-merge-wait-for-each-other](rebase-and-merge-wait-for-each-other.md) | A rebase and a merge from its branch waited for each other |
 | [rebase-corrects-from-the-wrong-base](rebase-corrects-from-the-wrong-base.md) | A rebase dropped late commits of a branch that had merged with its parent |
 | [rebase-forgets-a-partners-base](rebase-forgets-a-partners-base.md) | After a rebase, a deletion was reported as "deleted or collected" |
@@ -69,14 +73,20 @@
 | [reused-id-blocks-merges](reused-id-blocks-merges.md) | A fork of an old tag that drew an erased branch's id could not be merged |
 | [reused-ids-in-merges](reused-ids-in-merges.md) | An id that was used again after collection confused merges |
 | [reversed-reach-keeps-both-links](reversed-reach-keeps-both-links.md) | A reversed reach kept both links |
+| [review-differs-from-the-merge](review-differs-from-the-merge.md) | `diff A...B` did not show what the merge brought |
 | [revival-unties-a-rebased-branch](revival-unties-a-rebased-branch.md) | After a revival, a rebased branch merged with its forks from too old a base |
+| [rules-have-their-own-equality](rules-have-their-own-equality.md) | Rules compared rows and links otherwise than the guide says |
+| [rules-judge-an-earlier-outcome](rules-judge-an-earlier-outcome.md) | A large merge committed what its rules had not seen |
+| [rules-refuse-a-long-merge](rules-refuse-a-long-merge.md) | Rules refused a merge for taking long |
 | [scenario-seems-to-delete-a-reused-id](scenario-seems-to-delete-a-reused-id.md) | A scenario seemed to have deleted an entity that it never had |
 | [severed-link-comes-back](severed-link-comes-back.md) | A collected link came back, and led to a new entity |
+| [shortest-path-beside-a-negated-type](shortest-path-beside-a-negated-type.md) | A shortest path was refused beside a pattern with a negated type |
 | [snapshot-during-handover](snapshot-during-handover.md) | A snapshot from the last moment of a rebase showed the wrong branch |
 | [stamp-before-rebase-reads-the-parent](stamp-before-rebase-reads-the-parent.md) | A stamp from before a rebase read as the parent |
 | [stopped-merge-lands-later](stopped-merge-lands-later.md) | A merge that conflicts had stopped landed later |
 | [studies-after-restore](studies-after-restore.md) | Partners' studies no longer merged home after a restore |
 | [study-meets-pruned-remains](study-meets-pruned-remains.md) | A partner's study met a deletion that nobody made |
+| [third-branch-hides-an-undo](third-branch-hides-an-undo.md) | After a quarantine, a merge passed over an undo of what both sides had merged |
 | [twins-differ-across-copies](twins-differ-across-copies.md) | More ways in which a history differed from its twin |
 | [twins-excuse-too-much](twins-excuse-too-much.md) | The twin histories excused too many missing conflicts |
 | [twins-find-other-bases](twins-find-other-bases.md) | Merges with several bases depended on their order, and on pruning |

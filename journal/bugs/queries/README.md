@@ -4,11 +4,14 @@
 | --- | --- |
 | [a-deleted-neighbour](a-deleted-neighbour.md) | A walk still saw the links of an entity that its transaction had deleted |
 | [a-duration-joined-to-a-text](a-duration-joined-to-a-text.md) | A stored date plus a duration gave two joined texts |
+| [across-crowds-itself-out](across-crowds-itself-out.md) | A query across branches took its own time and memory |
+| [across-forgets-freshness](across-forgets-freshness.md) | A weak query across branches was stale in a cut, and did not say so |
 | [bolt-repeats-an-index-command](bolt-repeats-an-index-command.md) | An index command that a Bolt driver repeated reported an error |
 | [call-sees-what-it-did-not-import](call-sees-what-it-did-not-import.md) | A subquery inside CALL saw variables that were not imported |
 | [calls-of-rand-share-a-value](calls-of-rand-share-a-value.md) | Two calls of rand() gave one number |
 | [case-of-a-long-string](case-of-a-long-string.md) | Changing the case of a long string held a lane |
 | [coalesce-computes-all](coalesce-computes-all.md) | coalesce failed on an argument that it did not need |
+| [collect-distinct-across-branches](collect-distinct-across-branches.md) | Nodes from collect(DISTINCT) had the props of the first branch |
 | [conflict-after-first-rows](conflict-after-first-rows.md) | A query that only read met a conflict after its first rows |
 | [conversions-hold-a-lane](conversions-hold-a-lane.md) | `toFloat` of long texts froze all nodes |
 | [count-of-a-union](count-of-a-union.md) | COUNT of a union without RETURN was at most 1 |
@@ -27,6 +30,7 @@
 | [nested-lists-halt-nodes](nested-lists-halt-nodes.md) | Lists nested over many clauses halted nodes |
 | [own-values-after-a-change-of-type](own-values-after-a-change-of-type.md) | A scan of a fork's own values misjudged an entity whose type it has changed |
 | [own-values-in-a-copy](own-values-in-a-copy.md) | A restored branch or a mirror did not count as its own a value that equals the inherited one |
+| [own-values-of-put-import-and-rebase](own-values-of-put-import-and-rebase.md) | A scan of own values dropped results that equal the inherited ones |
 | [percentile-of-a-flood-wave](percentile-of-a-flood-wave.md) | A percentile of values that rise and then fall took quadratic time |
 | [rand-in-a-subquery](rand-in-a-subquery.md) | rand() in a subquery was drawn once for all rows |
 | [regex-alternatives](regex-alternatives.md) | Alternatives that differ in case matched the wrong rows |
@@ -34,6 +38,7 @@
 | [regex-hyphen](regex-hyphen.md) | With (?i), a hyphen before a Chinese letter was refused |
 | [remove-of-an-absent-prop](remove-of-an-absent-prop.md) | Removing a prop that a link lacks took it from its table |
 | [revoked-token-drops-an-index](revoked-token-drops-an-index.md) | A revoked token dropped an index |
+| [sample-across-branches](sample-across-branches.md) | A random sample across branches favoured the small ones |
 | [search-after-an-own-add](search-after-an-own-add.md) | With an index, two transactions that add and then search both committed |
 | [shortest-path-beside-another](shortest-path-beside-another.md) | A shortest path could not be compared with another path |
 | [shortest-path-over-a-bound-list](shortest-path-over-a-bound-list.md) | shortestPath over a bound list gave no row |
@@ -46,4 +51,5 @@
 | [time-of-a-transaction](time-of-a-transaction.md) | `datetime.transaction()` changed within a transaction |
 | [variable-read-as-a-keyword](variable-read-as-a-keyword.md) | A variable named inf or all was read as a keyword |
 | [walk-with-a-later-namesake](walk-with-a-later-namesake.md) | A later star or namesake made a walk list all paths |
+| [warning-for-a-removed-prop](warning-for-a-removed-prop.md) | No warning named a prop that had been removed |
 | [weak-query-loses-a-links-prop](weak-query-loses-a-links-prop.md) | Of two weak queries that set different props of one link, one was lost |

@@ -3,8 +3,9 @@
 | Entry | Bug |
 | --- | --- |
 | [a-third-of-the-partner-leads](a-third-of-the-partner-leads.md) | A third of a partner's nodes did all of a sync's work |
-| [apply-of-an-incomplete-set](apply-of-an-incomplete-set.md) | No exit code told a script that a set of files was incomplete |
 | [any-writer-deletes-a-mirror](any-writer-deletes-a-mirror.md) | Any writer could delete a mirror |
+| [apply-of-an-incomplete-set](apply-of-an-incomplete-set.md) | No exit code told a script that a set of files was incomplete |
+| [backup-beside-a-load](backup-beside-a-load.md) | Beside a load, backups hung, had too low a stamp, or left out a tag |
 | [backup-hides-a-dead-sync](backup-hides-a-dead-sync.md) | A backup reset the metric that shows a dead sync |
 | [backup-makes-lost-stamp-trusted](backup-makes-lost-stamp-trusted.md) | A backup made a lost stamp trusted again |
 | [busy-node-gives-up-on-repository](busy-node-gives-up-on-repository.md) | A busy node gave up on a repository that it could reach |
@@ -58,6 +59,7 @@
 | [merge-during-backup](merge-during-backup.md) | A merge during a backup's planning broke the chain |
 | [mirror-read-before-its-check](mirror-read-before-its-check.md) | A partner that was put back served a mirror that lacked records |
 | [name-hides-a-glob](name-hides-a-glob.md) | A branch that is named like a glob makes a sync skip all others |
+| [often-written-prop-stalls-a-backup](often-written-prop-stalls-a-backup.md) | A backup stalled on one prop that was rewritten before each of thousands of forks |
 | [old-backup-doubts-deletions](old-backup-doubts-deletions.md) | A branch that was restored alone from an old backup has false merge conflicts |
 | [old-command-restores-new-backup](old-command-restores-new-backup.md) | The restore command of release 0.2.0 brought back deleted branches from newer backups |
 | [old-pin-outlives-writers-syncs](old-pin-outlives-writers-syncs.md) | A writer's syncs never release the snapshot that 0.2.0 kept |
@@ -75,10 +77,12 @@
 | [rebase-loses-the-proof-of-a-deletion](rebase-loses-the-proof-of-a-deletion.md) | A rebased branch has false conflicts with its old backup |
 | [receipts-of-a-vast-run](receipts-of-a-vast-run.md) | A vast first mirror filled the catalog |
 | [refused-heir-disputes-nothing](refused-heir-disputes-nothing.md) | A drill's backup stays undisputed when the real recovery is refused |
+| [refused-labels-stop-later-syncs](refused-labels-stop-later-syncs.md) | Labels that a partner had refused stopped its syncs also after they were removed |
 | [relay-overwrites-lost-commits](relay-overwrites-lost-commits.md) | A relay overwrites a mirror that is ahead, without `--take-over` |
 | [remembered-mark](remembered-mark.md) | A gateway trusted a mark that the shard had lost |
 | [replaced-mirror-loses-base](replaced-mirror-loses-base.md) | A mirror that a restored cluster replaced lost its merge bases |
 | [replaced-mirror-loses-tags](replaced-mirror-loses-tags.md) | A mirror that was replaced took the partner's tags with it |
+| [replay-brings-a-pruned-mirror-back](replay-brings-a-pruned-mirror-back.md) | A replayed file brought a pruned mirror back |
 | [rescue-after-copy-from-before-upgrade](rescue-after-copy-from-before-upgrade.md) | With a cold copy from before the upgrade, a rescue merged as no change |
 | [rescue-without-a-witness](rescue-without-a-witness.md) | A merge that rescues lost commits from a partner is sometimes refused (open) |
 | [rescued-commits-do-not-merge](rescued-commits-do-not-merge.md) | Commits that were rescued from a mirror did not merge home |
@@ -90,6 +94,7 @@
 | [restore-replaces-an-emptied-main](restore-replaces-an-emptied-main.md) | A restore destroys the tags and the past of a `main` that was emptied |
 | [restore-skips-a-backup-silently](restore-skips-a-backup-silently.md) | `restore` did not say that a backup of the chain was left out |
 | [restore-skips-a-parent](restore-skips-a-parent.md) | A restore gives a fork another parent |
+| [restored-alone-labels-and-merges](restored-alone-labels-and-merges.md) | A branch that was restored alone had later labels, and no merges |
 | [restored-branch-ages-too-fast](restored-branch-ages-too-fast.md) | After a restore, entities are collected within their branch's own retention |
 | [restored-branch-loses-its-base](restored-branch-loses-its-base.md) | After a full restore, a branch that had been restored alone has false conflicts |
 | [restored-cluster-cannot-fork](restored-cluster-cannot-fork.md) | A restored cluster could not fork once its first `main` was gone |
@@ -118,10 +123,13 @@
 | [take-over-after-a-fork](take-over-after-a-fork.md) | A take-over fails for good if a fork was synced first |
 | [take-over-leaves-a-drill-undisputed](take-over-leaves-a-drill-undisputed.md) | After a direct take-over, a restore by time gave a drill's data |
 | [take-over-settles-the-wrong-backups](take-over-settles-the-wrong-backups.md) | A take-over left its own earlier backups in dispute |
+| [three-gaps-beside-deletions](three-gaps-beside-deletions.md) | Three gaps of backups and restores beside deletions (open) |
 | [time-on-mirror-skips-a-sync](time-on-mirror-skips-a-sync.md) | A time on a mirror gives an older sync once the right one has expired |
+| [transfers-cannot-back-off](transfers-cannot-back-off.md) | A sync resent its chunks over a slow line, and waited behind shards without a majority |
 | [two-exports-share-a-file](two-exports-share-a-file.md) | An export reported success while its files held another snapshot |
 | [undeleted-mirror-is-nameless](undeleted-mirror-is-nameless.md) | A replaced mirror that was undeleted is overwritten although it is ahead |
 | [unfinished-load-holds-the-disk](unfinished-load-holds-the-disk.md) | Nothing frees what a restore or sync has loaded without finishing |
 | [upgrade-after-crash-disowns-mirrors](upgrade-after-crash-disowns-mirrors.md) | An upgrade right after a crash disowned the partners' mirrors |
+| [verify-gives-up](verify-gives-up.md) | `--verify` gave up in an outage, or when another sync had overtaken it |
 | [waiting-set-is-dropped](waiting-set-is-dropped.md) | A waiting set is dropped before its base arrives |
 | [writer-drops-pins](writer-drops-pins.md) | A writer could drop a partner's pins |
