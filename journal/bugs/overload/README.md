@@ -66,6 +66,7 @@
 | [stuck-shard-locks-the-others](stuck-shard-locks-the-others.md) | A stuck shard kept records of other shards locked |
 | [sync-that-removes-large-values](sync-that-removes-large-values.md) | A sync that removes a large value from each of many forks ends the partner's nodes |
 | [table-crowds-itself-out](table-crowds-itself-out.md) | A table of large entities was refused on an idle node |
+| [tests-that-passed-by-their-seeds](tests-that-passed-by-their-seeds.md) | Two placement tests passed only by their seeds (open) |
 | [tiny-values-exhaust-heap](tiny-values-exhaust-heap.md) | A list of millions of empty maps ended every node |
 | [walk-with-limit-stalls-a-node](walk-with-limit-stalls-a-node.md) | A traversal with a limit stalled its node for 20 s |
 | [watch-decodes-what-it-drops](watch-decodes-what-it-drops.md) | A watch over appends to a long series stalled the cluster |
