@@ -174,7 +174,7 @@ def move_parent(branch: Branch) -> None:
 def test_tls_and_the_loss_of_a_node(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     """Python's `ssl` can report one connection's error on the thread's others, as the manual says.
 
-    One driver has the manual's setting against that, and the other an `ssl` that is mended.
+    One driver has the manual's settings against that, and the other an `ssl` that is mended.
     A third has been idle for so long that it has forgotten its table, and needs its resolver.
     """
     # Otherwise a slow machine would make all three forget theirs.
@@ -191,7 +191,9 @@ def test_tls_and_the_loss_of_a_node(tmp_path: Path, monkeypatch: pytest.MonkeyPa
 
     with (
         Cluster(tmp_path / "secure", "--node-option=--tls") as secure,
-        connect(secure, liveness_check_timeout=0) as checking,
+        connect(
+            secure, liveness_check_timeout=0, resolver=partial(resolve_to_all, secure)
+        ) as checking,
         connect(secure) as plain,
         connect(secure, resolver=partial(resolve_to_all, secure)) as idle,
     ):
@@ -209,7 +211,7 @@ def test_tls_and_the_loss_of_a_node(tmp_path: Path, monkeypatch: pytest.MonkeyPa
         assert count_dams(idle) == [1] * 5
         with (
             pytest.raises(exceptions.ServiceUnavailable),
-            checking.session(database="main") as lost,
+            plain.session(database="main") as lost,
         ):
             lost.run("RETURN 1")
 

@@ -19,3 +19,6 @@ The driver drops a table 30 s after its expiry, which is 35 s after its last use
 The wrong guess was that a liveness check whose reply is already there leaves the stale error for the next read. Fourteen drivers that were made to wait for each such reply all passed.
 So did 14 with default settings and a resolver that names all nodes, two of them after losing all their connections to the bug in `ssl`. The manual now gives that resolver. A longer life for tables would only put the moment off, and would keep drivers on nodes that have left.
 The test now decides when tables are forgotten. It checks that a driver without the resolver is then stranded, and that one with it goes on.
+
+**A third failure.** At a load of 300, the driver that had only `liveness_check_timeout=0` reported the dead node's broken pipe on both live nodes, dropped them, and was left with its first address, the dead one. So that setting alone is not enough; why its check let the error through was not traced.
+The manual now gives the resolver beside it, and so does the test. The driver that must be stranded without a resolver is now the default one. The bug in `ssl` stays a known issue.
