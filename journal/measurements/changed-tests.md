@@ -810,3 +810,25 @@ A model that wrote none of these changes read them.
 | `Night` | Lost only a method that nothing calls |
 | `Scenarios` | As strict: the same transactions at the same times. It reports held-back work for full cards, where the Java client does so for refusals, so it does not test that client's count. One failure's message no longer names the branch |
 | `CarrierTest.noChunkWaitsBehindShardsThatHaveNoMajority` | As strict: it still demands three stuck mirrors of nine, and all records of the other six |
+
+## The fixes of losses, leases, loads, files, memory, merges and tables
+
+Five models that wrote none of these changes read them, each for one area. They judged by reading, and ran few of the tests.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| `HeapGuardTest` no longer slows down; `UnlistedSplitTest` and one case of `MergeTwinsTest` lost their marks | Stricter | |
+| `CommitLeaseTest`, a peer that knows of the revival | Narrowed, now restored | It had dropped "refused, or kept" |
+| `SmallHeapTest.deletedForksCannotFillTheHeap` | Weaker | Only its message changed, but live forks now cause the refusal |
+| `RefusedLabelsTest`, replaced by a case of `FullCatalogTest` | Narrowed, now restored | It demanded a refusal that the new limit rightly lacks. The replacement had dropped the repeated sync |
+| `WriterListsTest` | As strict | Its size came from a formula that is gone |
+| `PlainStore`, the model of files | Stricter | It let a deletion beat a write of fill values |
+| The test of a file with another size than its chunks | Stricter, with a gap | It demanded that a frame damage a file. No test asserts the reader's advice to revert any more |
+| `MergeHistoryTest`, a merge whose base is lost | Stricter | It demanded a refusal within retention |
+| `RulesTest`'s model; `StuckJobsTest`'s order of splits | Stricter | A parallel link on a cycle is new, and the silent shard has a child again |
+| `BootTest`, weak reads while a replica waits | As strict | One half demanded old reads with all nodes connected |
+| The campaign's excuse for a wait after a boot | Stricter | It holds only beside a crash or restart |
+| `WindowTest` | As strict | The floor above one call was the bug |
+| `OlderShardsTest` | As strict | It expects a kept stamp with an exact graph, in place of none |
+MORE
+Nobody but their author has judged these: the driver's resolver in `test_tls_and_the_loss_of_a_node`, which makes that test's claim weaker; the two calls of `forkHistory` in `LostNodesReturnTest`; the refusal that `BlindWriter` now accepts for a `DELETE` of chunks alone; the apostrophe in `test_text_in_a_csv_is_no_formula`; and the last reads of mirrors in `torture`.

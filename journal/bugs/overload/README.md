@@ -3,12 +3,14 @@
 | Entry | Bug |
 | --- | --- |
 | [backup-of-a-full-catalog](backup-of-a-full-catalog.md) | A cluster within its limits could not be backed up, or restored, or lost two nodes trying |
+| [backup-of-deleted-ancestors](backup-of-deleted-ancestors.md) | A backup of forks whose ancestors are deleted ended nodes |
 | [branches-crowd-each-other-out](branches-crowd-each-other-out.md) | A query of many branches was refused for memory on an idle cluster |
 | [budget-meets-the-guard](budget-meets-the-guard.md) | On a small heap, a request within its budget raised the alarm |
 | [cold-nodes-under-overload](cold-nodes-under-overload.md) | Cold nodes committed almost nothing under overload |
 | [controller-on-the-late-machine](controller-on-the-late-machine.md) | A late machine kept its leaders if the placement controller was on it |
 | [crowd-at-a-hub-exhausts-heap](crowd-at-a-hub-exhausts-heap.md) | A crowd of strong readers of one hub killed a node |
 | [crowd-at-one-entity](crowd-at-one-entity.md) | A crowd of strong transactions at one entity was refused |
+| [crowd-of-deletions-exhausts-heap](crowd-of-deletions-exhausts-heap.md) | A crowd that deletes many branches ended two nodes |
 | [crowd-of-listings-exhausts-heap](crowd-of-listings-exhausts-heap.md) | A crowd that lists labels or asks for usage ends the nodes |
 | [crowd-of-readers-exhausts-heap](crowd-of-readers-exhausts-heap.md) | A crowd of readers killed the nodes with replies that were under way |
 | [deep-fork-chain](deep-fork-chain.md) | A long chain of forks halted nodes |
@@ -44,6 +46,7 @@
 | [merge-of-large-contents-starves](merge-of-large-contents-starves.md) | Merges of large contents starved themselves of memory |
 | [merges-hold-uncounted-memory](merges-hold-uncounted-memory.md) | Merges held memory that the budget did not count |
 | [one-user-keeps-others-out](one-user-keeps-others-out.md) | One reader could keep every other user out of a lane |
+| [overfull-catalog-refuses-rebases](overfull-catalog-refuses-rebases.md) | A catalog over the new limit refused rebases and large merges |
 | [overloaded-follower-passes-a-trial-by-luck](overloaded-follower-passes-a-trial-by-luck.md) | An overloaded follower passed a trial by luck, and was handed a shard |
 | [owner-numbers-run-out](owner-numbers-run-out.md) | A busy follower would have halted when its row cache ran out of owner numbers |
 | [passing-forks-drive-out-the-image](passing-forks-drive-out-the-image.md) | Passing forks drove the image off every node |
@@ -68,6 +71,7 @@
 | [table-crowds-itself-out](table-crowds-itself-out.md) | A table of large entities was refused on an idle node |
 | [tests-that-passed-by-their-seeds](tests-that-passed-by-their-seeds.md) | Two placement tests passed only by their seeds (open) |
 | [tiny-values-exhaust-heap](tiny-values-exhaust-heap.md) | A list of millions of empty maps ended every node |
+| [undeletions-overfill-the-catalog](undeletions-overfill-the-catalog.md) | Undeletions filled the catalog until it could not be backed up |
 | [walk-with-limit-stalls-a-node](walk-with-limit-stalls-a-node.md) | A traversal with a limit stalled its node for 20 s |
 | [watch-decodes-what-it-drops](watch-decodes-what-it-drops.md) | A watch over appends to a long series stalled the cluster |
 | [watch-fetches-what-it-drops](watch-fetches-what-it-drops.md) | A watch made room for large records that it would drop |

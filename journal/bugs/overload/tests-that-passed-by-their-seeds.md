@@ -17,5 +17,5 @@ So the stored closings are not the cause, and the earlier build fails too. Wheth
 
 **What was done.** Neither is fixed. Both keep their scenes and limits, are expected to fail, and play seeds until one does. So a change of schedule no longer decides a run of CI. The mirror's case without a crash is still strict.
 
-**Other failures, at a load of 200 to 300 on 32 cores.** The demo compared one digest too many. The benchmark left a fork behind if making it had failed, and now deletes it; that cause is inferred. These were not traced: a lone commit of 30 MiB in the set-up of `SmallHeapTest` was refused for memory, perhaps because its repeat met the room booked for its first try;
+**Other failures, at a load of 200 to 300 on 32 cores.** The demo compared one digest too many. The benchmark left a fork behind if making it had failed, and now deletes it; that cause is inferred. `torture promises` found no read of a mirror with a value to doctor, probably since no sync had brought one in time; it now also reads the mirrors after its last sync. These were not traced: a lone commit of 30 MiB in the set-up of `SmallHeapTest` was refused for memory, perhaps because its repeat met the room booked for its first try;
 three cases of `BenchTest` had no edit, no pass or no node's figures within their few seconds; and a command of `LabWeekTest` failed, whose message was lost.

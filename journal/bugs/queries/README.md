@@ -33,6 +33,7 @@
 | [own-values-of-put-import-and-rebase](own-values-of-put-import-and-rebase.md) | A scan of own values dropped results that equal the inherited ones |
 | [percentile-of-a-flood-wave](percentile-of-a-flood-wave.md) | A percentile of values that rise and then fall took quadratic time |
 | [rand-in-a-subquery](rand-in-a-subquery.md) | rand() in a subquery was drawn once for all rows |
+| [rebase-drops-an-equal-own-value](rebase-drops-an-equal-own-value.md) | A rebase drops an own value that equalled the inherited one (open) |
 | [regex-alternatives](regex-alternatives.md) | Alternatives that differ in case matched the wrong rows |
 | [regex-for-a-uuid](regex-for-a-uuid.md) | The usual expression for a UUID was refused |
 | [regex-hyphen](regex-hyphen.md) | With (?i), a hyphen before a Chinese letter was refused |

@@ -46,7 +46,9 @@
 | [split-missed-by-revival](split-missed-by-revival.md) | The child of a split that a revival missed kept its parent from coming back |
 | [stale-reads-while-shards-are-compared](stale-reads-while-shards-are-compared.md) | Weak reads were 28 s old after a power cut, with no partition |
 | [stray-hold](stray-hold.md) | A branch took no commits after a revival, although it was accepted |
+| [two-groups-of-a-moved-shard](two-groups-of-a-moved-shard.md) | A shard that moved, and whose former nodes went back in time, loses a commit without a report |
 | [two-restarted-nodes-refuse-weak-reads](two-restarted-nodes-refuse-weak-reads.md) | Two nodes that restarted in a cut refused all weak reads |
 | [undeleted-branch-loses-its-kept-stamp](undeleted-branch-loses-its-kept-stamp.md) | A branch that was undeleted after a revival lost its kept stamp |
 | [up-fails-in-quarantine](up-fails-in-quarantine.md) | `up` failed while `main` was quarantined |
 | [waiting-taken-for-a-cut](waiting-taken-for-a-cut.md) | Weak reads were old while all nodes were connected |
+| [weak-reads-without-a-lease-slow-and-old](weak-reads-without-a-lease-slow-and-old.md) | Without a lease, weak reads took seconds each and lacked the client's own commits |

@@ -160,9 +160,12 @@ public final class Transactions implements AutoCloseable {
     shelf.withAll(slots -> slots.forEach(slot -> readFinally(slot.branch())));
   }
 
-  /** Syncs once more, and compares digests. */
+  /** Syncs once more, reads the mirrors, and compares digests. */
   public void finishMirrors(Mirrors mirrors, Database partner) {
     sync(mirrors, partner, 0);
+    // Under faults, the reader may have seen only the first snapshot, which has no values.
+    Database reader = Objects.requireNonNull(clients.get(PARTNER));
+    shelf.withAll(slots -> slots.forEach(slot -> readMirror(reader, slot)));
     var findings = new Findings();
     shelf.withAll(slots -> mirrors.compare(namesOf(slots), findings));
     findings.list().forEach(recorder::surprise);
