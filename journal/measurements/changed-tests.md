@@ -819,7 +819,7 @@ Five models that wrote none of these changes read them, each for one area. They 
 | --- | --- | --- |
 | `HeapGuardTest` no longer slows down; `UnlistedSplitTest` and one case of `MergeTwinsTest` lost their marks | Stricter | |
 | `CommitLeaseTest`, a peer that knows of the revival | Narrowed, now restored | It had dropped "refused, or kept" |
-| `SmallHeapTest.deletedForksCannotFillTheHeap` | Weaker | Only its message changed, but live forks now cause the refusal |
+| `SmallHeapTest.deletedForksCannotFillTheHeap` | Weaker, now made up for | Live forks now cause its refusal. `CatalogRefusalsTest` has deleted ones alone |
 | `RefusedLabelsTest`, replaced by a case of `FullCatalogTest` | Narrowed, now restored | It demanded a refusal that the new limit rightly lacks. The replacement had dropped the repeated sync |
 | `WriterListsTest` | As strict | Its size came from a formula that is gone |
 | `PlainStore`, the model of files | Stricter | It let a deletion beat a write of fill values |
@@ -830,5 +830,10 @@ Five models that wrote none of these changes read them, each for one area. They 
 | The campaign's excuse for a wait after a boot | Stricter | It holds only beside a crash or restart |
 | `WindowTest` | As strict | The floor above one call was the bug |
 | `OlderShardsTest` | As strict | It expects a kept stamp with an exact graph, in place of none |
-MORE
+| `BootOverlapTest`, five replicas | The promise changed | Two lost nodes must now be named in one command |
+| `LimitsOfRevivalTest`, a shard without a replica; `KeptStampTest`; `OldShardTest` | Stricter | |
+| `UnseenRollbacksTest`, the shards that only stop waiting | As strict | The replicas now show that it is not founded again |
+| `RollbackModelTest`, as it grew | Weaker in two ways | It compares answers later, and a refusal for want of a replica ends a seed unchecked |
+| `HotForksTest`, and `CarrierTest` with a node down | Weaker | Both became [known issues](../bugs/overload/tests-that-passed-by-their-seeds.md), with their limits unchanged |
+
 Nobody but their author has judged these: the driver's resolver in `test_tls_and_the_loss_of_a_node`, which makes that test's claim weaker; the two calls of `forkHistory` in `LostNodesReturnTest`; the refusal that `BlindWriter` now accepts for a `DELETE` of chunks alone; the apostrophe in `test_text_in_a_csv_is_no_formula`; and the last reads of mirrors in `torture`.

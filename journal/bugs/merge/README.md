@@ -75,12 +75,14 @@
 | [reversed-reach-keeps-both-links](reversed-reach-keeps-both-links.md) | A reversed reach kept both links |
 | [review-differs-from-the-merge](review-differs-from-the-merge.md) | `diff A...B` did not show what the merge brought |
 | [revival-unties-a-rebased-branch](revival-unties-a-rebased-branch.md) | After a revival, a rebased branch merged with its forks from too old a base |
+| [rule-refuses-a-collected-list](rule-refuses-a-collected-list.md) | A rule took an old violation for a new one, if its collected list was not a column of its own |
 | [rules-have-their-own-equality](rules-have-their-own-equality.md) | Rules compared rows and links otherwise than the guide says |
 | [rules-judge-an-earlier-outcome](rules-judge-an-earlier-outcome.md) | A large merge committed what its rules had not seen |
 | [rules-refuse-a-long-merge](rules-refuse-a-long-merge.md) | Rules refused a merge for taking long |
 | [scenario-seems-to-delete-a-reused-id](scenario-seems-to-delete-a-reused-id.md) | A scenario seemed to have deleted an entity that it never had |
 | [severed-link-comes-back](severed-link-comes-back.md) | A collected link came back, and led to a new entity |
 | [shortest-path-beside-a-negated-type](shortest-path-beside-a-negated-type.md) | A shortest path was refused beside a pattern with a negated type |
+| [slow-rules-stop-the-writers](slow-rules-stop-the-writers.md) | A slow rule stopped the target's writers |
 | [snapshot-during-handover](snapshot-during-handover.md) | A snapshot from the last moment of a rebase showed the wrong branch |
 | [stamp-before-rebase-reads-the-parent](stamp-before-rebase-reads-the-parent.md) | A stamp from before a rebase read as the parent |
 | [stopped-merge-lands-later](stopped-merge-lands-later.md) | A merge that conflicts had stopped landed later |
