@@ -25,6 +25,7 @@
 | [quarantined-base-blocks-a-backup](quarantined-base-blocks-a-backup.md) | A quarantined branch held up the backup of a whole one |
 | [rebase-taken-back-drops-later-work](rebase-taken-back-drops-later-work.md) | A revival dropped the commits and tags of a fork whose own shard had lost nothing |
 | [refused-connection-taken-for-death](refused-connection-taken-for-death.md) | Behind a firewall that rejects connections, a revival did not wait |
+| [removed-replicas-replace-the-shard](removed-replicas-replace-the-shard.md) | Removed replicas that came back on old disks replaced the live shard |
 | [replicas-erased-on-an-old-catalogs-word](replicas-erased-on-an-old-catalogs-word.md) | Healthy nodes erased every replica of a shard whose move the catalog had forgotten |
 | [restart-forgets-counted-commits](restart-forgets-counted-commits.md) | A restart lowers a branch's count of commits. *Open* |
 | [restart-lowers-the-kept-stamp](restart-lowers-the-kept-stamp.md) | After a restart, a survivor's kept stamp lay below commits that all replicas had |

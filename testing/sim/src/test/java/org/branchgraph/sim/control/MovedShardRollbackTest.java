@@ -42,6 +42,37 @@ class MovedShardRollbackTest {
         });
   }
 
+  @Test
+  void removedReplicasThatComeBackOnOldDisksNeverReplaceTheShard() {
+    Seeds.run(
+        3,
+        world -> {
+          SimCluster cluster = Rollbacks.cluster(world, 9);
+          List<SimNode> former = cluster.nodes().subList(3, 6);
+          List<SimNode> later = cluster.nodes().subList(6, 9);
+          Rollbacks.place(cluster, 0, 0, 1, 2);
+          Rollbacks.place(cluster, 2, 0, 1, 2);
+          Rollbacks.place(cluster, MAIN, 3, 4, 5);
+          Checks.create(cluster.client().branch("main"), "base", 1);
+          world.sleep(2000);
+          List<Runnable> snapshots = Rollbacks.snapshot(former);
+          Rollbacks.place(cluster, MAIN, 6, 7, 8);
+          Checks.create(cluster.client().branch("main"), "moved", 1);
+          world.sleep(2000);
+
+          later.forEach(SimNode::crash);
+          snapshots.forEach(Runnable::run);
+          cluster.replication().forgetHistory();
+          restart(world, former, 12);
+          cluster.replication().forgetHistory();
+          later.forEach(SimNode::start);
+          world.sleep(30_000);
+
+          SimBranch main = cluster.client(cluster.node(1)).branch("main");
+          assertThat(main.strong().get("moved0")).as("the commit after the move").isNotNull();
+        });
+  }
+
   private record Divergence(SimBranch main, boolean committedAfterRollback) {}
 
   private static void assertKeptOrQuarantined(Divergence divergence, String id) {

@@ -190,6 +190,9 @@ public final class Mover {
         shed(group);
       } else if (stray(id) instanceof Member stray && !mustStay(group, stray)) {
         removeStray(id);
+      } else if (isUnlistedGroup(group, change)) {
+        // The listed members may be another group, which to add would overwrite.
+        return;
       } else if (change != null) {
         carryOut(group, change);
       } else if (missing(id) != null) {
@@ -253,6 +256,12 @@ public final class Mover {
         && group.getId() != CatalogMachine.GROUP
         && view.get(CatalogTable.NODES, unlisted.getNode()) != null
         && GroupChanges.mayHaveForgottenMove(view, group, site.log(group.getId()).members());
+  }
+
+  private boolean isUnlistedGroup(Shard group, @Nullable Change change) {
+    List<Member> listed = GroupChanges.running(group, change);
+    List<Member> voters = site.log(group.getId()).members();
+    return 2 * voters.stream().filter(listed::contains).count() < voters.size();
   }
 
   private void removeStray(int id) {

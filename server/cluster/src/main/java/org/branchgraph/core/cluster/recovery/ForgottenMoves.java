@@ -17,6 +17,7 @@ import org.branchgraph.core.cluster.Duties;
 import org.branchgraph.core.cluster.GroupChanges;
 import org.branchgraph.core.cluster.NodeParts;
 import org.branchgraph.core.cluster.NodeReport;
+import org.branchgraph.core.cluster.NodeRoster;
 import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.cluster.ReplicaReport;
 import org.branchgraph.core.cluster.ShardIds;
@@ -24,6 +25,7 @@ import org.branchgraph.core.cluster.recovery.ShardPlanner.Part;
 import org.branchgraph.core.cluster.recovery.ShardPlanner.Plan;
 import org.branchgraph.core.cluster.status.Census;
 import org.branchgraph.core.cluster.status.NodeSurvey;
+import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
@@ -88,6 +90,7 @@ public final class ForgottenMoves {
         new ShardPlanner(nobody, replicas, Set.of(), false)
             .plan(rows, ReviveRequest.getDefaultInstance()).stream()
                 .filter(plan -> isCorrection(plan, nobody))
+                .filter(plan -> !isLedByRemoved(plan, view) || isGone(plan.row(), replicas, census))
                 .toList();
     if (plans.isEmpty()) {
       return;
@@ -160,6 +163,35 @@ public final class ForgottenMoves {
         || (!first.row().getMembersList().equals(plan.row().getMembersList())
             && GroupChanges.mayHaveForgottenMove(
                 nodes.view(), plan.row(), first.best().getVotersList()));
+  }
+
+  /** Members that this catalog has dealt out, and lists no more, may be back on old disks. */
+  private static boolean isLedByRemoved(Plan plan, CatalogView view) {
+    List<Member> voters = plan.parts().getFirst().best().getVotersList();
+    long removed =
+        voters.stream()
+            .filter(voter -> !plan.row().getMembersList().contains(voter))
+            .filter(
+                voter ->
+                    voter.getIncarnation()
+                        <= NodeRoster.row(view, voter.getNode()).getLastIncarnation())
+            .count();
+    return 2 * removed > voters.size();
+  }
+
+  /** Whether the listed members are known to be no group any more. */
+  private static boolean isGone(Shard row, List<ReplicaInventory> replicas, Census census) {
+    long mayVote =
+        row.getMembersList().stream()
+            .filter(
+                member ->
+                    census.report(member.getNode()) == null
+                        || replicas.stream()
+                            .filter(each -> each.getGroup() == row.getId())
+                            .filter(each -> each.getMember().equals(member))
+                            .anyMatch(each -> each.getVotersList().contains(member)))
+            .count();
+    return 2 * mayVote <= row.getMembersCount();
   }
 
   private void skipIds(Catalog.Update update, List<ReplicaInventory> replicas) {
