@@ -238,17 +238,30 @@ def test_a_file_that_is_closed_in_a_handler_is_stored_or_raises(branch: Branch) 
     assert branch.run(lambda tx: tx.read_content("note")) == b"whole"
 
 
-@pytest.mark.xfail(strict=True, reason="a commit that edits a store's chunks may set its metadata")
 def test_old_props_that_are_written_back_beside_an_append_do_not_undo_it(branch: Branch) -> None:
     write(branch, 0)
-    try:
-        with branch.transaction() as tx:
-            entity = tx.get("results")
-            assert entity is not None
-            array(tx).append(np.array([5, 6]))
-            tx.set("results", {**entity.props, "note": 1})
-    except InvalidArgument:
-        return
+    with branch.transaction() as tx:
+        old = tx.get("results")
+        array(tx).append(np.array([5, 6]))
+        new = tx.get("results")
+        assert old is not None and new is not None
+        with pytest.raises(InvalidArgument, match="has a store"):
+            tx.set("results", {**old.props, "note": 1})
+        with pytest.raises(InvalidArgument, match="has a store"):
+            tx.put("results", props=old.props)
+        tx.set("results", {**new.props, "note": 1})
+    assert np.asarray(array(branch)[:]).tolist() == [1, 2, 3, 4, 5, 6]
+
+
+@pytest.mark.xfail(strict=True, reason="a commit that edits a store's chunks may set its metadata")
+def test_nor_do_old_props_that_are_written_back_before_a_write_of_chunks(branch: Branch) -> None:
+    write(branch, 0)
+    old = branch.run(lambda tx: tx.get("results"))
+    assert old is not None
+    branch.run(lambda tx: array(tx).append(np.array([5, 6])))
+    with suppress(InvalidArgument), branch.transaction() as tx:
+        tx.set("results", old.props)
+        array(tx)[:2] = [1, 2]
     assert np.asarray(array(branch)[:]).tolist() == [1, 2, 3, 4, 5, 6]
 
 

@@ -47,6 +47,7 @@ def _id(slot: str, kind: str, hashed: bytes) -> str:
 
 def edit(tx: "Transaction", change: EditChunks) -> None:
     tx._edit(change.id, Edit(chunks=change))
+    tx._rewritten[change.id] = None
 
 
 class Upload:

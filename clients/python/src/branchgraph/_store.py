@@ -31,6 +31,10 @@ _INLINE_BYTES_MAX = 8 << 20
 _INLINE_EDITS_MAX = 10_000
 
 
+def describes_store(prop: str) -> bool:
+    return prop.startswith((_METADATA, _DIMENSIONS)) or prop == _LOOSE
+
+
 def _folder(key: str) -> str:
     return key[: key.rfind("/") + 1]
 
@@ -248,7 +252,7 @@ class TransactionKeys(Keys):
         if document == layout.documents.get(key):  # A write would conflict with all readers.
             return
         dimensions = None if value is None else _dimensions(key, value)
-        self.tx.set(self.id, {_METADATA + key: document, _DIMENSIONS + key: dimensions})
+        self.tx._describe_store(self.id, {_METADATA + key: document, _DIMENSIONS + key: dimensions})
         if document is None:
             del layout.documents[key]
         else:
@@ -271,5 +275,5 @@ class TransactionKeys(Keys):
 
     def _loosen(self, layout: Layout) -> None:
         if not layout.is_loose:
-            self.tx.set(self.id, {_LOOSE: True})
+            self.tx._describe_store(self.id, {_LOOSE: True})
             layout.is_loose = True

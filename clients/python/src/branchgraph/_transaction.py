@@ -14,7 +14,7 @@ from branchgraph._edited import EditedCells
 from branchgraph._errors import Error, InvalidArgument, NotFound, OutcomeUnknown
 from branchgraph._inherited import InheritedFrames
 from branchgraph._query import Parameters, Result
-from branchgraph._store import TransactionKeys
+from branchgraph._store import TransactionKeys, describes_store
 from branchgraph._values import Entity, Link, Props, content_bytes, encode_props, text
 from branchgraph.v1 import graph_pb2
 from branchgraph.v1.frames_pb2 import Frame, FramePage, ReadFrame
@@ -66,6 +66,7 @@ class Transaction:
         self._edited = EditedCells()
         self._edit_bytes = 0
         self._inline_chunks = 0  # Each counts only for the edit that links it.
+        self._rewritten: dict[str, None] = {}  # The entities whose chunks it has edited.
         self._stores: WeakValueDictionary[str, TransactionKeys] | None = None
         self._state: Literal["open", "committing", "rolled back"] = "open"
         self._outcome: Future[int] | None = None
@@ -334,6 +335,7 @@ class Transaction:
         `kept=True` also keeps it. A put never releases.
         """
         entity = _entity(id, type, props, content, kept)
+        self._require_store_unchanged(id, props or {})
         empties = content is not None and not entity.content
         self._edit(id, Edit(put=entity, sets_content=empties), props)
 
@@ -341,7 +343,26 @@ class Transaction:
         """Sets the props given and leaves the others. None removes one."""
         edit = Edit()
         _fill(edit.set, id, props)
+        self._require_store_unchanged(id, props)
         self._edit(id, edit, props)
+
+    def _describe_store(self, id: str, props: Props) -> None:
+        edit = Edit()
+        _fill(edit.set, id, props)
+        self._edit(id, edit, props)
+
+    def _require_store_unchanged(self, id: str, props: Props) -> None:
+        """A node refuses such an edit, unless the commit writes that store itself."""
+        if id not in self._rewritten:
+            return
+        named = [name for name in props if describes_store(name)]
+        entity = self.get(id) if named else None
+        for name in named:
+            if entity is not None and entity.props.get(name) != props[name]:
+                raise InvalidArgument(
+                    f"{id!r} has a store, so its prop {name!r} cannot be changed;"
+                    " leave out the props that start with '~'"
+                )
 
     def set_frame(self, frame: Any) -> None:
         """A `set` for each row of a pandas DataFrame that is indexed by id.
